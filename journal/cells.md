@@ -1,5 +1,9 @@
 # Cells
 
+Overtaken: cells were deleted, and a pool has one dispatcher. Commit d2868550 has them in the rules and the simulators, and 9a120605 on real processes too.
+In three alternating runs of a quarter-size `day`, 9a120605 kept the fleet 97.3 to 97.6% busy with cells, and 95.6 to 96.9% with one dispatcher. Cells took 15% more CPU time, and five coordinators took no more votes than three.
+That did not pay for 2,400 lines that no released pool ran. Their fields' numbers are reserved. The rest of this entry describes d2868550.
+
 **The problem.** One dispatcher draws every lease and takes every vote, on one core. A vote costs it 13 µs under the lock, of which applying the log is 2.
 More coordinators add nothing, and a new leader of 400,000 agents adopts all their leases before it takes an answer.
 

@@ -92,11 +92,6 @@ func addVoteTime(cmd *cobra.Command, voteTime *time.Duration) {
 	cmd.Flags().DurationVar(voteTime, "vote-time", 0, "the leader's time for each vote, such as 25us (default: its time is free)")
 }
 
-func addLayout(cmd *cobra.Command, layout *fleetsim.Layout) {
-	cmd.Flags().IntVar(&layout.Cells, "cells", 1, "how many cells the pool has, each with a dispatcher of its own")
-	cmd.Flags().IntVar(&layout.Followers, "followers", 0, "how many coordinators hold cells beside the leader")
-}
-
 func addVotesPerSecond(cmd *cobra.Command, tuning *dispatch.Tuning) {
 	cmd.Flags().Float64Var(&tuning.VotesPerSecond, "votes-per-second", tuning.VotesPerSecond, "the rate that blocks are sized for; less gives a small fleet the blocks of a large one")
 }
@@ -125,7 +120,7 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Policy, err = oneOf("policy", policy, fleetsim.Policies()...); err != nil {
 				return err
 			}
-			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.FollowerDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
+			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
 			go heap.KeepInHugePages(cmd.Context()) // as a coordinator does
@@ -143,7 +138,6 @@ func newSimStretchCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().IntVar(&seeds, "seeds", 5, "how many fleets to try")
 	addVoteTime(cmd, &race.VoteTime)
-	addLayout(cmd, &race.Layout)
 	addVotesPerSecond(cmd, &race.Tuning)
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, follower-dies, exodus or long-stalls")

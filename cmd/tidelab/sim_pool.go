@@ -35,9 +35,7 @@ real coordinators over a simulated clock, network and disks. A seed always runs 
 	cmd.Flags().Uint64Var(&s.count, "seeds", 1000, "how many seeds to run")
 	cmd.Flags().BoolVar(&s.trace, "trace", false, "run one seed, and print what happens")
 	cmd.Flags().BoolVar(&s.options.LogOnly, "log-only", false, "test only the replicated log, which is faster")
-	cmd.Flags().BoolVar(&s.options.Cells, "cells", false, "give each coordinator a cell")
 	cmd.MarkFlagsMutuallyExclusive("seeds", "trace")
-	cmd.MarkFlagsMutuallyExclusive("cells", "log-only")
 	return cmd
 }
 

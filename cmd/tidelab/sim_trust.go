@@ -95,7 +95,6 @@ func newSimTrustCommand() *cobra.Command {
 	flags.BoolVar(&trial.SealLater, "seal-later", false, "seal each job that ends as screened")
 	flags.Float64Var(&trial.Tuning.SearchShare, "hunt-share", trial.Tuning.SearchShare, "the share of the fleet's time that fault searches may take")
 	addVoteTime(cmd, &trial.VoteTime)
-	addLayout(cmd, &trial.Layout)
 	flags.Int64Var(&seed, "seed", 1, "the first seed")
 	return cmd
 }

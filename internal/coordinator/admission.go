@@ -29,9 +29,6 @@ func (t *sessionTable) admit(s *session) {
 	// Strangers are turned away here, so that they cannot fill the log.
 	var refusal error
 	switch date := t.config.Date().Unix(); {
-	case t.cell != ledger.FirstCell && (w == nil || w.Left() || w.Banned() || s.hello.Farewell != nil || w.IsInvitedToGroup(invitation)):
-		t.redirect(s, ledger.FirstCell) // a follower's ledger may be behind, so it turns nobody away for good
-		return
 	case s.hello.Farewell != nil:
 		t.seeOff(s, w)
 		return
@@ -109,8 +106,6 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 		return
 	case w.Banned():
 		t.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
-		return
-	case t.redirectIfStray(s, w):
 		return
 	case old != nil && old.instance != s.instance:
 		// The first keeps its place, so two copies never knock each other off.

@@ -25,22 +25,11 @@ type Chore struct {
 
 // Chores returns those that are due. The caller asks after each tick.
 func (c *Core) Chores() []*Chore {
-	if c.ledger.Pool().Halted != "" {
+	r := c.reign
+	if r == nil || c.ledger.Pool().Halted != "" {
 		return nil
 	}
-	var chores []*Chore
-	for r := range c.reigns() {
-		chores = append(chores, r.chores()...)
-	}
-	return chores
-}
-
-func (r *reign) chores() []*Chore {
-	chores := append(r.batchingChores(), r.storingChores()...)
-	if r.cell != ledger.FirstCell {
-		return chores
-	}
-	return append(chores, r.dueSealingChores()...)
+	return slices.Concat(r.batchingChores(), r.storingChores(), r.dueSealingChores())
 }
 
 func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {

@@ -8,7 +8,6 @@ package coordinator
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -60,10 +59,6 @@ type CoreConfig struct {
 	// Cores is how many this coordinator has. A simulator leaves it zero, and the tuning then says what the keepers can take.
 	Cores int
 
-	// Cells is what this coordinator goes by while it leads.
-	Cells CellPolicy
-	// Relay, if set, takes a message to the leader's [Core.HearRelay], if it can. It must not call back. Without it a follower gets no cell.
-	Relay func(*schema.Relay)
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 
@@ -89,12 +84,6 @@ type Core struct {
 	// leading is set from Lead to Follow. The reign starts once the pool is founded.
 	leading bool
 	reign   *reign
-	// otherReigns are those of the other cells that it holds, by cell.
-	otherReigns [ledger.MostCells]*reign
-	// It asks for cells under its name and its run, as in [schema.Cell].
-	name    string
-	run     uint64
-	newsDue time.Duration
 	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
@@ -198,7 +187,7 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) (result any) {
 	c.guard(func() { result = c.applyUnguarded(index, command, store) })
 	if err := c.ledger.Err(); err != nil {
-		c.giveUpCells() // the ledger may hold half of a command
+		c.Follow() // the ledger may hold half of a command
 		return replica.NotUnderstood{Reason: err}
 	}
 	return result
@@ -212,7 +201,7 @@ func (c *Core) guard(step func()) {
 		if c.leading {
 			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.config.Date()), nil)
 		}
-		c.giveUpCells()
+		c.Follow()
 	}
 }
 
@@ -222,8 +211,7 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if c.ledger.Err() != nil {
 		return nil
 	}
-	sender := command.Sender
-	if outcome.Repeated || errors.Is(outcome.Err, ledger.ErrFenced) || errors.Is(outcome.Err, ledger.ErrOutOfTurn) { // it did nothing, so nothing may follow from what it asked for
+	if outcome.Repeated { // it did nothing, so nothing may follow from what it asked for
 		command = &schema.Command{Op: &schema.Command_Note{}}
 	}
 	c.followObjects(outcome)
@@ -234,19 +222,11 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)
 	}
-	for r := range c.reigns() {
-		if !r.isOutdated() && c.ledger.Pool().Epoch == epoch {
-			r.observe(command, outcome)
-			r.noteLogged(sender, outcome)
-		}
+	if c.reign != nil && c.ledger.Pool().Epoch == epoch {
+		c.reign.observe(command, outcome)
 	}
-	switch {
-	case c.leading && c.ledger.Pool().Epoch != epoch:
-		c.beginReign() // the old secret's tickets are void
-	case c.leading && c.ledger.RulesVersion() != version, c.reign != nil && c.reign.isOutdated():
-		c.beginReign()
-	case c.ledger.Pool().Epoch != epoch || command.GetSetCells() != nil:
-		c.followTable()
+	if c.leading && (c.ledger.Pool().Epoch != epoch || c.ledger.RulesVersion() != version) {
+		c.beginReign() // a new epoch voids the old secret's tickets, and a dispatcher sees one version all its life
 	}
 	if c.config.OnChange != nil {
 		for _, j := range outcome.Changed {
@@ -291,8 +271,7 @@ func (c *Core) Follow() {
 func (c *Core) endReign() {
 	if c.reign != nil {
 		c.reign = nil
-		c.announceLeadership(ledger.FirstCell)
-		c.followTable()
+		c.announceLeadership()
 	}
 }
 
@@ -304,15 +283,14 @@ func (c *Core) beginReign() {
 	for c.lastTerm == c.log.Status().Term && len(c.links) > 0 {
 		c.CloseLink(c.links[0])
 	}
-	c.reign = newReign(c, ledger.FirstCell)
+	c.reign = newReign(c)
 	c.lastTerm = c.reign.term
 	c.members = memberAddresses(c.log.Status())
 	// Before any machine joins, since a later state may have given out the next ids.
 	if c.log.Status().FromCopies && !c.ledger.Pool().ForgotWorkers {
 		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
 	}
-	c.announceLeadership(ledger.FirstCell)
-	c.followTable()
+	c.announceLeadership()
 }
 
 // Tick lets time pass.
@@ -327,16 +305,15 @@ func (c *Core) Tick() {
 		}
 	}
 	c.tellRefusals()
-	for r := range c.reigns() {
-		r.tick()
+	if c.reign != nil {
+		c.reign.tick()
 	}
-	c.tellLeader()
 }
 
 // Spent says how long the core has really worked since the last call: in the last tick, and on all else.
 func (c *Core) Spent(inTick, besides time.Duration) {
-	for r := range c.reigns() {
-		r.dispatcher.Spent(inTick, besides)
+	if c.reign != nil {
+		c.reign.dispatcher.Spent(inTick, besides)
 	}
 }
 
@@ -345,7 +322,7 @@ func (c *Core) tellMembers(status replica.Status) {
 	if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
 		c.members, c.why = members, status.Why
 		for _, l := range c.links {
-			l.frame().Leadership = c.leadership(l.cell)
+			l.frame().Leadership = c.leadership()
 		}
 	}
 }
@@ -384,7 +361,7 @@ func (c *Core) append(entry []byte, done func(ledger.Outcome)) {
 
 // Congested reports whether the caller should hold back gateways' frames until proposals have finished.
 func (c *Core) Congested() bool {
-	return (c.reign != nil || c.otherReigns != [ledger.MostCells]*reign{}) && c.uncommittedBytes > maxUncommittedBytes
+	return c.reign != nil && c.uncommittedBytes > maxUncommittedBytes
 }
 
 func outcomeOf(result any, err error) ledger.Outcome {

@@ -140,7 +140,7 @@ func (r *valueFetcher) bestCopy(at place) *heldValue {
 // followValues acts on a command that the ledger has applied.
 func (r *valueFetcher) followValues(command *schema.Command, outcome ledger.Outcome) {
 	for _, vote := range command.GetVotes().GetVotes() {
-		if vote.ValueLater && outcome.Err == nil && r.proposed(command) && r.ledger.AwaitsValue(vote) {
+		if vote.ValueLater && outcome.Err == nil && r.ledger.AwaitsValue(vote) {
 			r.hold(vote)
 		}
 	}
@@ -251,9 +251,7 @@ func (r *valueFetcher) reviewPromises(onlyLast bool) {
 			continue
 		}
 		for _, span := range spans {
-			if r.ledger.CellOfPromise(j.Block(span)) == r.cell {
-				r.withdrawPromise(j, span)
-			}
+			r.withdrawPromise(j, span)
 		}
 	}
 }

@@ -9,11 +9,10 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// A Link is one gateway's connection, for one cell. What the core has to say gathers in one
+// A Link is one gateway's connection. What the core has to say gathers in one
 // frame until the caller takes it, so frames grow with the load.
 type Link struct {
 	core    *Core
-	cell    int
 	number  uint64
 	wake    func()
 	pending *wire.ToGateway
@@ -29,12 +28,9 @@ type Link struct {
 
 // OpenLink adds a gateway. wake is called whenever there comes to be something
 // to [Link.Take], or the link is closed. It must not call back.
-func (c *Core) OpenLink(wake func()) *Link { return c.OpenCellLink(ledger.FirstCell, wake) }
-
-// OpenCellLink is [Core.OpenLink] for any cell below [ledger.MostCells], whether or not this coordinator holds it.
-func (c *Core) OpenCellLink(cell int, wake func()) *Link {
+func (c *Core) OpenLink(wake func()) *Link {
 	c.linksOpened++
-	l := &Link{core: c, cell: cell, number: c.linksOpened, wake: wake}
+	l := &Link{core: c, number: c.linksOpened, wake: wake}
 	c.links = append(c.links, l)
 	c.greet(l)
 	return l
@@ -47,8 +43,7 @@ func (c *Core) CloseLink(l *Link) {
 	}
 	l.closed = true
 	c.links = slices.DeleteFunc(c.links, func(other *Link) bool { return other == l })
-	if r := c.reignOf(l.cell); r != nil {
-		r.links = c.linksOf(l.cell)
+	if r := c.reign; r != nil {
 		for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
 			r.detach(l.sessions[id])
 		}
@@ -78,24 +73,20 @@ func (l *Link) frame() *wire.ToGateway {
 	return l.pending
 }
 
-func (c *Core) leadership(cell int) *wire.Leadership {
-	r := c.reignOf(cell)
+func (c *Core) leadership() *wire.Leadership {
+	r := c.reign
 	if r == nil {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
 	line := c.ledger.Timeline()
 	return &wire.Leadership{
 		Leading: true, Term: r.term, Coordinators: c.members, TakesParcels: true,
-		Founded: line.First, Epoch: line.Epoch, Cells: uint32(len(c.ledger.Pool().Cells.GetCells())), Since: r.sinceOnWire(),
+		Founded: line.First, Epoch: line.Epoch,
 	}
 }
 
-func (c *Core) linksOf(cell int) []*Link {
-	return slices.DeleteFunc(slices.Clone(c.links), func(l *Link) bool { return l.cell != cell })
-}
-
-func (c *Core) announceLeadership(cell int) {
-	for _, l := range c.linksOf(cell) {
+func (c *Core) announceLeadership() {
+	for _, l := range c.links {
 		c.greet(l)
 	}
 }
@@ -106,9 +97,8 @@ func (c *Core) greet(l *Link) {
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]*wire.Job{}
 	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.references.secret.Store(new([]byte))
-	l.frame().Leadership = c.leadership(l.cell)
-	if r := c.reignOf(l.cell); r != nil {
-		r.links = c.linksOf(l.cell)
+	l.frame().Leadership = c.leadership()
+	if r := c.reign; r != nil {
 		l.references.secret.Store(new(c.ledger.Pool().Secret))
 		for _, s := range r.sealers {
 			l.announce(s.job)
@@ -118,13 +108,13 @@ func (c *Core) greet(l *Link) {
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reignOf(l.cell).dispatcher.TimeoutMs(j) {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) {
 		l.announceAfresh(j)
 	}
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {
-	r := l.core.reignOf(l.cell)
+	r := l.core.reign
 	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
@@ -151,8 +141,8 @@ func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
 
 // receive takes what [Link.check] has found in the frame.
 func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
-	r := c.reignOf(l.cell)
-	if r == nil || l.closed || frame.Term != r.term || frame.Since != r.sinceOnWire() {
+	r := c.reign
+	if r == nil || l.closed || frame.Term != r.term {
 		return
 	}
 	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {

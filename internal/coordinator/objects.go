@@ -29,7 +29,6 @@ func objectOf(name objects.Name) *schema.Object {
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {
 	c.setLedger(l)
-	c.giveUpCells()
 	c.publish()
 	if c.config.Inventory == nil {
 		return
@@ -60,8 +59,7 @@ func (c *Core) changeOf(names []ledger.ObjectName) objects.Change {
 	return change
 }
 
-// stamps keeps the ledger's floor below every object that this cell is still putting.
-// Only the first cell goes on to a new stamp, and the others follow it, so that [Core.Fence] holds for all.
+// stamps keeps the ledger's floor below every object that this leader is still putting.
 type stamps struct {
 	current uint64
 	inUse   map[uint64]int
@@ -71,12 +69,9 @@ type stamps struct {
 	due      time.Duration
 }
 
-func newStamps(l *ledger.Ledger, cell int) stamps {
+func newStamps(l *ledger.Ledger) stamps {
 	floor := l.Pool().ObjectFloor
-	s := stamps{current: max(floor, l.Cell(ledger.FirstCell).GetObjectFloor()), proposed: floor, inUse: map[uint64]int{}}
-	if cell != ledger.FirstCell {
-		return s
-	}
+	s := stamps{current: floor, proposed: floor, inUse: map[uint64]int{}}
 	for name := range l.Objects() {
 		s.current, s.used = max(s.current, name.Stamp), true
 	}
@@ -146,9 +141,7 @@ func (r *keeperPool) raiseFloor(now time.Duration) {
 		return
 	}
 	s.due = now + floorInterval
-	if r.cell != ledger.FirstCell {
-		s.current = r.ledger.Cell(ledger.FirstCell).ObjectFloor
-	} else if s.used || inventory != nil && inventory.HasDroppedFrom(s.current) {
+	if s.used || inventory != nil && inventory.HasDroppedFrom(s.current) {
 		s.current, s.used = s.current+1, false
 	}
 	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {

@@ -28,23 +28,15 @@ const (
 // A tenure is what every part of a [reign] needs. It ends with the leadership, and callbacks that come later find that it is over.
 type tenure struct {
 	*Core
-	cell  int
-	links []*Link // the core's for that cell
-	// since is as in the cell's row of the table, or zero without one.
-	term, since uint64
-	// unlogged is nil unless the table names this coordinator as the cell's holder.
-	unlogged   *unlogged
+	term       uint64
 	began      time.Duration
 	dispatcher *dispatch.Dispatcher
 	rooms      rooms
 }
 
-func (t *tenure) over() bool {
-	r := t.reignOf(t.cell)
-	return r == nil || r.tenure != t
-}
+func (t *tenure) over() bool { return t.reign == nil || t.reign.tenure != t }
 
-// A reign is what the holder of a cell knows beyond the ledger. It is made of parts, each of which uses only those that it embeds:
+// A reign is what the leader knows beyond the ledger. It is made of parts, each of which uses only those that it embeds:
 //
 //	ballotBox     turns answers into votes, and gathers those for the log
 //	valueFetcher  has large values brought from the agents that hold them
@@ -57,28 +49,23 @@ type reign struct {
 	ballotBox
 
 	lastReport time.Duration
-	// It adopts leases once the reports have ended, and then starts. In a new layout most agents are first reported to other cells.
-	reportsEnded, started, layoutIsNew bool
-	placing                            placing
-	lastSweep                          time.Duration
-	comparison                         comparison
-	watch                              watch
+	// It adopts leases once the reports have ended, and then starts.
+	reportsEnded, started bool
+	lastSweep             time.Duration
+	comparison            comparison
+	watch                 watch
 }
 
-func newReign(c *Core, cell int) *reign {
-	t, r := &tenure{Core: c, cell: cell, term: c.log.Status().Term, since: c.ledger.Cell(cell).GetSince()}, &reign{}
-	if c.ledger.Cell(cell).GetHolder() != "" {
-		t.unlogged = &unlogged{}
-	}
-	r.layoutIsNew = c.ledger.Cells() > 1 && c.ledger.Pool().Cells.Since == c.ledger.Pool().Applied
+func newReign(c *Core) *reign {
+	t, r := &tenure{Core: c, term: c.log.Status().Term}, &reign{}
 	r.tenure, r.sessionTable = t, newSessionTable(t, r.resumeUpload)
-	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger, cell)}, sealerOf: map[uint64]*sealer{}}
+	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger)}, sealerOf: map[uint64]*sealer{}}
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
 	r.openRooms()
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())
 	}
-	r.dispatcher = dispatch.New(c.ledger, cell, c.config.Tuning, c.randomBytes(), outbox{r})
+	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	now := c.config.Uptime() // only now, since no gateway has yet been asked to report
 	r.began, r.lastReport, r.lastSweep = now, now, now-time.Duration(c.ticks-c.sweptAt)*TickInterval
 	return r
@@ -96,11 +83,7 @@ func (r *reign) tick() {
 	r.fetchDue(now)
 	r.proposeVotes()
 	r.raiseFloor(now)
-	if r.cell != ledger.FirstCell {
-		return
-	}
 	r.reviewHealth(now)
-	r.reviewCells(now)
 	if now-r.lastSweep >= sweepInterval {
 		r.lastSweep, r.stamps.used = now, r.config.Objects != nil // an earlier leader may have left some behind
 		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)
@@ -113,7 +96,7 @@ func (r *reign) noteReport(l *Link, frame *wire.FromGateway) {
 	if len(frame.Events) > 0 {
 		r.lastReport = r.config.Uptime()
 	}
-	if !r.started && !r.layoutIsNew && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
+	if !r.started && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
 		r.start()
 	}
 }
@@ -137,11 +120,8 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 			}
 		}
 	}
-	if r.cell == ledger.FirstCell {
-		r.pressSealers(outcome)
-	}
+	r.pressSealers(outcome)
 	r.followValues(command, outcome)
-	r.stamps.used = r.stamps.used || len(outcome.Objects) > 0 && !r.proposed(command)
 	if outcome.Err == nil {
 		r.applyToSessions(command, outcome)
 	}
@@ -186,7 +166,7 @@ func (o outbox) Retire(job uint64) {
 	}
 }
 
-func (o outbox) Propose(command *schema.Command) { o.reign.Propose(command, nil) }
+func (o outbox) Propose(command *schema.Command) { o.Core.Propose(command, nil) }
 
 func wireBlock(job uint64, span reduce.Block) *wire.Block {
 	return &wire.Block{Job: job, Start: span.Start, Level: uint32(span.Level)}

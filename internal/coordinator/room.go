@@ -93,7 +93,6 @@ func (r *reign) reviewRoom(now time.Duration) {
 	all.tenants.Review(r.ledger.RoomOn(all.Disks))
 	for _, s := range r.sealers {
 		r.applyPressure(s)
-		r.tellWhoWaits(s)
 		r.dispatcher.Confine(s.job.ID(), r.leasesEnd(s))
 	}
 }
@@ -122,7 +121,7 @@ func (r *sealing) enterRoom(s *sealer) {
 }
 
 func (r *sealing) reportOn(j *ledger.Job) room.Report {
-	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused || r.isToldToWait(j)}
+	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused}
 	report.LeastRows, report.Settled = j.LeastRowBytes(), j.Contract().Shards-j.Unsettled()
 	if r.rooms.InBucket {
 		report.OnDisks -= j.ObjectBytes()
@@ -153,7 +152,7 @@ func (r *sealing) leasesEnd(s *sealer) uint64 {
 	switch {
 	case s == nil:
 		return math.MaxUint64
-	case r.rooms.Full || s.Waits != room.Nothing || r.isToldToWait(s.job) || r.filesFindNoDisk(s):
+	case r.rooms.Full || s.Waits != room.Nothing || r.filesFindNoDisk(s):
 		return 0
 	}
 	return s.runsTo

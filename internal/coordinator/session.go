@@ -83,10 +83,6 @@ func (t *sessionTable) applyToSessions(command *schema.Command, outcome ledger.O
 		if s := t.sessionOf(outcome.Worker); s != nil {
 			t.refuse(s, wire.Refusal_REASON_BUSY, "a copy of this machine has left the pool")
 		}
-	case *schema.Command_Vouch, *schema.Command_Enrol:
-		if s := t.sessionOf(outcome.Worker); s != nil {
-			t.redirectIfStray(s, s.worker)
-		}
 	case *schema.Command_Halt:
 		for _, s := range t.sessions {
 			if s != nil {

@@ -41,7 +41,7 @@ func TestANewLeaderDrawsForFewBlocksAtOnceAndRepeatsNoLease(t *testing.T) {
 		held[sent.worker] = append(held[sent.worker], sent.lease)
 	}
 
-	m.dispatcher, m.cancelled = dispatch.New(m.ledger, ledger.FirstCell, m.tuning, [32]byte{1}, m), 0
+	m.dispatcher, m.cancelled = dispatch.New(m.ledger, m.tuning, [32]byte{1}, m), 0
 	for _, w := range m.ledger.Workers() {
 		m.dispatcher.Attach(m.now, w, dispatch.Presence{Capacity: dispatch.Capacity{Slots: slots, MemoryBytes: math.MaxUint32}}, held[w.ID()])
 	}

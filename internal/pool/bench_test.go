@@ -151,7 +151,7 @@ type milled struct {
 func newMill(b testing.TB, agents, slots int, shards uint64, assurance schema.Assurance) *mill {
 	m := &mill{rig: newRig(b, ledger.DefaultRules())}
 	m.tuning.BlockShards, m.tuning.BlockSeconds, m.tuning.VotesPerSecond = 1, 0, math.MaxFloat32
-	m.dispatcher = dispatch.New(m.ledger, ledger.FirstCell, m.tuning, [32]byte{}, m)
+	m.dispatcher = dispatch.New(m.ledger, m.tuning, [32]byte{}, m)
 	for i := range agents {
 		m.dispatcher.Attach(0, m.enrol(fmt.Sprint(i), "", true), dispatch.Presence{Capacity: dispatch.Capacity{Slots: slots, MemoryBytes: math.MaxUint32}}, nil)
 	}

@@ -58,7 +58,7 @@ func TestTwoAgentsThatSeemIdleAndStartNothingHoldUpNoJob(t *testing.T) {
 // obstruct has sixteen agents of one slot run a job of short shards, beside two that obstruct it.
 func obstruct(t *testing.T, o obstruction, seed uint64) {
 	random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, ledger.DefaultRules())
-	r.dispatcher = dispatch.New(r.ledger, ledger.FirstCell, r.tuning, [32]byte{byte(seed)}, r)
+	r.dispatcher = dispatch.New(r.ledger, r.tuning, [32]byte{byte(seed)}, r)
 	var honest, obstructors []ledger.WorkerID
 	trusted, spread, compiling := random.IntN(2) == 0, 2*random.Float64(), time.Duration(1+random.IntN(4))*time.Second
 	for i := range 16 {

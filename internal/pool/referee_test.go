@@ -51,7 +51,7 @@ func strangers(number int) (string, trust.Claims) {
 }
 
 func (m *match) takeOver(withCrew bool) {
-	m.referee, m.machines = trust.New(m.ledger, ledger.FirstCell, rand.New(rand.NewPCG(1, 1)), func() float64 { return 0 }), nil
+	m.referee, m.machines = trust.New(m.ledger, rand.New(rand.NewPCG(1, 1)), func() float64 { return 0 }), nil
 	for i, w := range m.ledger.Workers() {
 		m.machines = append(m.machines, new(trust.Machine))
 		m.referee.Connect(m.machines[i], w, m.claims[i])

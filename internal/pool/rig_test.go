@@ -218,7 +218,7 @@ func witnessOf(j *ledger.Job, pieces []ledger.Piece, outputs ...[]byte) *schema.
 
 func (r *rig) lead() {
 	r.proposals = nil
-	r.dispatcher = dispatch.New(r.ledger, ledger.FirstCell, r.tuning, [32]byte{byte(r.ledger.Pool().Applied)}, r)
+	r.dispatcher = dispatch.New(r.ledger, r.tuning, [32]byte{byte(r.ledger.Pool().Applied)}, r)
 }
 
 func (r *rig) isAttached(id ledger.WorkerID) bool {

@@ -33,7 +33,6 @@ type FromGateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leadership that these events are meant for. Others ignore them.
 	Term   uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Since  uint64   `protobuf:"varint,320,opt,name=since,proto3" json:"since,omitempty"`
 	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Every agent that the gateway had when it learnt of this term is attached.
 	Reported      bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
@@ -74,13 +73,6 @@ func (*FromGateway) Descriptor() ([]byte, []int) {
 func (x *FromGateway) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
-	}
-	return 0
-}
-
-func (x *FromGateway) GetSince() uint64 {
-	if x != nil {
-		return x.Since
 	}
 	return 0
 }
@@ -302,11 +294,7 @@ type Leadership struct {
 	// From another: what it waits for, if anything.
 	Why string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
 	// The gateway may keep the bytes of pieces in parcels, until they are dropped or this leadership ends.
-	TakesParcels bool `protobuf:"varint,50,opt,name=takes_parcels,json=takesParcels,proto3" json:"takes_parcels,omitempty"`
-	// From a pool of several cells, which only simulators make: how many. A link serves one cell. For any
-	// but the first, leading says that this coordinator holds it, and the latest since comes before the highest term.
-	Cells         uint32 `protobuf:"varint,320,opt,name=cells,proto3" json:"cells,omitempty"`
-	Since         uint64 `protobuf:"varint,321,opt,name=since,proto3" json:"since,omitempty"`
+	TakesParcels  bool `protobuf:"varint,50,opt,name=takes_parcels,json=takesParcels,proto3" json:"takes_parcels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,20 +378,6 @@ func (x *Leadership) GetTakesParcels() bool {
 	return false
 }
 
-func (x *Leadership) GetCells() uint32 {
-	if x != nil {
-		return x.Cells
-	}
-	return 0
-}
-
-func (x *Leadership) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
 // Has a gateway send some parcels, end to end, in the body of a PUT to ShipmentPath and the ticket.
 type Shipment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -475,11 +449,9 @@ func (x *Shipment) GetParcels() []uint64 {
 }
 
 type Delivery struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Frame   *ToAgent               `protobuf:"bytes,2,opt,name=frame,proto3" json:"frame,omitempty"`
-	// Takes the place of frame. The session has ended here, and is to be attached to this cell.
-	BelongsIn     *uint32 `protobuf:"varint,320,opt,name=belongs_in,json=belongsIn,proto3,oneof" json:"belongs_in,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Frame         *ToAgent               `protobuf:"bytes,2,opt,name=frame,proto3" json:"frame,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,24 +500,16 @@ func (x *Delivery) GetFrame() *ToAgent {
 	return nil
 }
 
-func (x *Delivery) GetBelongsIn() uint32 {
-	if x != nil && x.BelongsIn != nil {
-		return *x.BelongsIn
-	}
-	return 0
-}
-
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"\x82\x01\n" +
+	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"s\n" +
 	"\vFromGateway\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x15\n" +
-	"\x05since\x18\xc0\x02 \x01(\x04R\x05since\x12,\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.tidepool.wire.EventR\x06events\x12\x1a\n" +
-	"\breported\x18\x03 \x01(\bR\breported\"\xe2\x02\n" +
+	"\breported\x18\x03 \x01(\bR\breportedJ\x06\b\xc0\x02\x10\xc1\x02\"\xe2\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
 	"\x06attach\x18\x02 \x01(\v2\x14.tidepool.wire.HelloR\x06attach\x12\x16\n" +
@@ -566,7 +530,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"ended_jobs\x18\x04 \x03(\x06R\tendedJobs\x125\n" +
 	"\tshipments\x182 \x03(\v2\x17.tidepool.wire.ShipmentR\tshipments\x12'\n" +
-	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\xf9\x01\n" +
+	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\xdb\x01\n" +
 	"\n" +
 	"Leadership\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
@@ -575,20 +539,15 @@ const file_link_proto_rawDesc = "" +
 	"\afounded\x18\x04 \x01(\x04R\afounded\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03why\x18\x06 \x01(\tR\x03why\x12#\n" +
-	"\rtakes_parcels\x182 \x01(\bR\ftakesParcels\x12\x15\n" +
-	"\x05cells\x18\xc0\x02 \x01(\rR\x05cells\x12\x15\n" +
-	"\x05since\x18\xc1\x02 \x01(\x04R\x05sinceJ\x04\b\a\x10\b\"n\n" +
+	"\rtakes_parcels\x182 \x01(\bR\ftakesParcelsJ\x04\b\a\x10\bJ\x06\b\xc0\x02\x10\xc1\x02J\x06\b\xc1\x02\x10\xc2\x02\"n\n" +
 	"\bShipment\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x18\n" +
-	"\aparcels\x18\x04 \x03(\x04R\aparcels\"\x86\x01\n" +
+	"\aparcels\x18\x04 \x03(\x04R\aparcels\"Z\n" +
 	"\bDelivery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
-	"\x05frame\x18\x02 \x01(\v2\x16.tidepool.wire.ToAgentR\x05frame\x12#\n" +
-	"\n" +
-	"belongs_in\x18\xc0\x02 \x01(\rH\x00R\tbelongsIn\x88\x01\x01B\r\n" +
-	"\v_belongs_inB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
+	"\x05frame\x18\x02 \x01(\v2\x16.tidepool.wire.ToAgentR\x05frameJ\x06\b\xc0\x02\x10\xc1\x02B4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -645,7 +604,6 @@ func file_link_proto_init() {
 		return
 	}
 	file_agent_proto_init()
-	file_link_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

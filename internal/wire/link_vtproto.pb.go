@@ -50,13 +50,6 @@ func (m *FromGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Since != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
-		i--
-		dAtA[i] = 0x14
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.Reported {
 		i--
 		if m.Reported {
@@ -347,20 +340,6 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Since != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
-		i--
-		dAtA[i] = 0x14
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.Cells != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cells))
-		i--
-		dAtA[i] = 0x14
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.TakesParcels {
 		i--
 		if m.TakesParcels {
@@ -520,13 +499,6 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BelongsIn != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BelongsIn))
-		i--
-		dAtA[i] = 0x14
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.Frame != nil {
 		size, err := m.Frame.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -562,9 +534,6 @@ func (m *FromGateway) SizeVT() (n int) {
 	}
 	if m.Reported {
 		n += 2
-	}
-	if m.Since != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Since))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -691,12 +660,6 @@ func (m *Leadership) SizeVT() (n int) {
 	if m.TakesParcels {
 		n += 3
 	}
-	if m.Cells != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cells))
-	}
-	if m.Since != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Since))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -741,9 +704,6 @@ func (m *Delivery) SizeVT() (n int) {
 	if m.Frame != nil {
 		l = m.Frame.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.BelongsIn != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BelongsIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -851,25 +811,6 @@ func (m *FromGateway) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reported = bool(v != 0)
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
-			}
-			m.Since = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1697,44 +1638,6 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesParcels = bool(v != 0)
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
-			}
-			m.Cells = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Cells |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 321:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
-			}
-			m.Since = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2042,26 +1945,6 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BelongsIn", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BelongsIn = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2186,25 +2069,6 @@ func (m *FromGateway) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reported = bool(v != 0)
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
-			}
-			m.Since = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3040,44 +2904,6 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakesParcels = bool(v != 0)
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
-			}
-			m.Cells = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Cells |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 321:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
-			}
-			m.Since = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3393,26 +3219,6 @@ func (m *Delivery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 320:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BelongsIn", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BelongsIn = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

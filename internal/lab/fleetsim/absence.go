@@ -13,16 +13,12 @@ func (s *Sim) watchAbsence(m *machine) {
 	session := m.session
 	var look func()
 	look = func() {
-		if m.session != session {
+		if m.session != session || s.Dispatcher() == nil {
 			return
 		}
-		awaited := false
-		for _, dispatcher := range s.Dispatchers() {
-			hasLeases, err := dispatcher.CheckAbsence(m.id)
-			if err != nil {
-				panic(fmt.Sprintf("seed %d, at %v: %v", s.config.Fleet.Seed, s.now, err))
-			}
-			awaited = awaited || hasLeases
+		awaited, err := s.Dispatcher().CheckAbsence(m.id)
+		if err != nil {
+			panic(fmt.Sprintf("seed %d, at %v: %v", s.config.Fleet.Seed, s.now, err))
 		}
 		if awaited {
 			s.After(time.Second, look)

@@ -35,13 +35,12 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	c.submitAt = upFor * profile.ShardTime.Duration
 	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile, rate)}
 	profile.WithoutCgo, profile.Older = c.WithoutCgo, c.Older
-	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile), t.Layout.Validate(t.VoteTime)); err != nil {
+	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile)); err != nil {
 		return nil, err
 	}
 
 	c.config = NewConfig(profile)
 	c.config.Delays.Vote = t.VoteTime
-	c.config.Lay(t.Layout)
 	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
 	c.config.Reseat, c.config.Tactics.Gambles, c.config.LiarsStay = c.reseat, c.gambles, t.Kind == SmallPool
 	c.config.Lab = func(seat fleet.Seat) string {
@@ -156,17 +155,12 @@ func (c *cast) giveStanding(s *Sim) {
 	if c.Noise > 0 && !c.NoiseIsNew {
 		s.Ledger().PrimeNoisy()
 	}
-	var plotters []*machine
 	for _, seat := range s.seats {
 		switch id := seat.occupant.id; {
 		case (seat.Liars == nil || c.Kind == Miscompile) && c.random.Float64() < c.Vouched:
 			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(id), Vouched: true}}})
 		case seat.plots() && c.config.Warm:
 			s.Ledger().Prime(s.Ledger().Worker(id), longRecord, seat.Speed)
-			plotters = append(plotters, seat.occupant)
 		}
-	}
-	if c.Tactics.Huddle {
-		s.formGroup("plot", plotters)
 	}
 }

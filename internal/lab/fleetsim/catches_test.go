@@ -12,7 +12,7 @@ import (
 func TestAFailOverEndsNoJobThatAdvances(t *testing.T) {
 	t.Parallel()
 	const agents, broken = 50, 30
-	s := inCells(t, agents, Layout{}, func(c *Config) { c.Fleet.ShardTime.Duration = time.Second })
+	s := overseen(t, agents, func(c *Config) { c.Fleet.ShardTime.Duration = time.Second })
 	for _, m := range s.machines[:broken] {
 		m.Liars = &fleet.Liars{Kind: fleet.Flaky, Rate: 1}
 	}
@@ -54,7 +54,7 @@ func catchOneAt(t *testing.T, s *Sim, j *Job, share float64) (wrong *run) {
 func TestASearchThatTakesTheTruthForTheLieEnds(t *testing.T) {
 	t.Parallel()
 	const machines, controls = 400, 2
-	s := inCells(t, machines, Layout{Cells: 1}, func(c *Config) {
+	s := overseen(t, machines, func(c *Config) {
 		c.Fleet.Slots, c.Fleet.SpeedSigma, c.Fleet.CostSigma, c.Fleet.ShardTime.Duration = []int{largeBlock}, 0, 0, blockTime
 		c.Tuning.VotesPerSecond, c.Tuning.SearchShare = 70, 1
 	})

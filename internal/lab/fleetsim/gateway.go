@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
@@ -21,10 +20,6 @@ func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil,
 // tell hands the leader an event of a machine's connection.
 func (l *leader) tell(m *machine, event *wire.Event) {
 	event.Session = uint64(m.id)<<32 | uint64(m.session)
-	if m.cell != ledger.FirstCell {
-		l.send(l.routes[m.cell], &wire.FromGateway{Events: []*wire.Event{event}})
-		return
-	}
 	l.gathered = append(l.gathered, event)
 	if gather := l.sim.config.Delays.Gather; gather == 0 || !l.sim.begun {
 		l.sendFrame()
@@ -115,18 +110,14 @@ func leaseOf(block *wire.Block) dispatch.Lease {
 
 func (l *leader) flush() {
 	if !l.link.Closed() {
-		l.deliver(l.core, ledger.FirstCell, l.link.Take())
+		l.deliver(l.link.Take())
 	}
 }
 
-// deliver sends machines what a cell has for them, in the order that an agent reads a frame.
-func (l *leader) deliver(from *coordinator.Core, cell int, all *wire.ToGateway) {
+// deliver sends machines what the leader has for them, in the order that an agent reads a frame.
+func (l *leader) deliver(all *wire.ToGateway) {
 	for _, delivery := range all.GetDeliveries() {
 		m, frame := l.sim.machine(ledger.WorkerID(delivery.Session>>32)), delivery.Frame
-		if delivery.BelongsIn != nil {
-			m.redirect(uint32(delivery.Session), int(*delivery.BelongsIn))
-			continue
-		}
 		if frame.Refusal != nil {
 			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
 		}
@@ -147,7 +138,7 @@ func (l *leader) deliver(from *coordinator.Core, cell int, all *wire.ToGateway) 
 		for _, granted := range frame.Leases {
 			lease := leaseOf(granted.Block)
 			lease.Ticket, lease.Urgent, lease.Engine = granted.Ticket, granted.Urgent, quorum.Engine(granted.Engine)
-			l.oversight.lease(from, cell, m, lease)
+			l.oversight.lease(m, lease)
 			m.send(leaseMessage, lease, nil)
 		}
 	}

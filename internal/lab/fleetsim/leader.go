@@ -45,13 +45,8 @@ type leader struct {
 	turns   turns
 	servers mapServers
 
-	routing
-	followers []*follower
-	// history has the entries after the index historyStart, if there are followers.
-	history      []committed
-	historyStart uint64
-	watcher      trust.Watcher
-	oversight    *oversight
+	watcher   trust.Watcher
+	oversight *oversight
 }
 
 type entry struct {
@@ -76,7 +71,7 @@ func (s *Sim) coreConfig() coordinator.CoreConfig {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.random.Uint64())
 	return coordinator.CoreConfig{
-		Cells: s.config.Cells, Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
+		Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
 		Uptime: s.Now, Date: func() time.Time { return time.Unix(0, 0).Add(s.now) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
 		OnDamage: func(err error) { panic(err) },
@@ -153,12 +148,6 @@ func (l *leader) commit() (votes int) {
 			e.done(result, nil)
 		}
 	})
-	if len(l.followers) > 0 {
-		l.history = append(l.history, committed{e.bytes, l.sim.now})
-	}
-	for _, f := range l.followers {
-		f.catchUp()
-	}
 	return l.votes - before
 }
 
@@ -193,7 +182,7 @@ func (s *Sim) FailOver() {
 			e.done(nil, replica.ErrUnknown)
 		}
 	}
-	l.reattach(ledger.FirstCell)
+	l.reattach()
 	s.After(s.config.Delays.Election, l.takeOver)
 }
 
@@ -212,8 +201,31 @@ func (l *leader) takeOver() {
 	for _, r := range requests {
 		l.request(r.command, r.then)
 	}
-	l.reattach(ledger.FirstCell)
+	l.reattach()
 	l.report()
+}
+
+// reattach has the machines connect again, as a gateway does for a new leader.
+func (l *leader) reattach() {
+	l.watchDraws()
+	for _, m := range l.sim.machines {
+		m.attached, m.inbox = false, nil
+		if !m.silent && l.core.Ledger().Worker(m.id) != nil {
+			m.connect()
+		}
+	}
+}
+
+// Watch has a watcher told of the draws of every leader from now on.
+func (s *Sim) Watch(watcher trust.Watcher) {
+	s.leader.watcher = watcher
+	s.leader.watchDraws()
+}
+
+func (l *leader) watchDraws() {
+	if dispatcher := l.sim.Dispatcher(); dispatcher != nil {
+		dispatcher.Watch(l.watcher)
+	}
 }
 
 // report says that the gateway has told the leader of all its agents.
@@ -267,12 +279,6 @@ func (l *leader) tick() {
 func (l *leader) takeTick() {
 	if l.link == nil {
 		return
-	}
-	if len(l.followers) < l.sim.config.Followers {
-		l.bootFollowers()
-	}
-	if l.link.Closed() {
-		l.relink()
 	}
 	var chores []*coordinator.Chore
 	before := l.looks()

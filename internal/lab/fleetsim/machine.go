@@ -32,7 +32,6 @@ type machine struct {
 	pausedAt, pausedFor time.Duration
 
 	attached    bool
-	cell        int // that its gateway takes it to be in
 	session     uint32
 	silent      bool // its gateway has given up on it
 	frozenUntil time.Duration

@@ -66,7 +66,7 @@ func (s *Sim) deliver(msg message) {
 
 // connect opens a connection, on which the machine reports its leases and repeats its answers.
 func (m *machine) connect() {
-	if m.attached || m.sim.leader != nil && !m.sim.leader.reaches(m.cell) {
+	if m.attached || m.sim.leader != nil && m.sim.leader.link == nil {
 		return
 	}
 	m.attached, m.session = true, m.session+1

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -63,27 +62,21 @@ func (o *oversight) purposeOf(m *machine, lease dispatch.Lease) draw.Purpose {
 	return purpose
 }
 
-func (o *oversight) lease(from *coordinator.Core, cell int, m *machine, lease dispatch.Lease) {
+func (o *oversight) lease(m *machine, lease dispatch.Lease) {
 	if o == nil {
 		return
 	}
 	l, b, purpose := o.sim.Ledger(), o.block(lease.Job, lease.Span), o.purposeOf(m, lease)
-	if own := from.Ledger().CellOf(from.Ledger().Worker(m.id)); own != cell {
-		o.violate("worker %d has chosen cell %d, though it belongs in %d", m.id, cell, own)
-	}
 	switch {
 	case purpose.Drawn == 0 || purpose.IsProbe():
 	case len(b.votes) == 0 || purpose.Drawn < b.votes[0].index || purpose.Drawn > l.Pool().Applied:
 		o.violate("worker %d was drawn for %v before its vote was committed", m.id, lease.Span)
 	case len(b.votes) == 1 && purpose.Spent < math.MaxUint16 && b.drawn[m.id] != purpose:
 		b.drawn[m.id] = purpose
-		for held, dispatcher := range from.Dispatchers() {
-			if held == cell && cmp.Or(b.drawer, dispatcher) != dispatcher {
-				o.violate("%v has had its budget twice", lease.Span)
-			} else if held == cell {
-				b.drawer = dispatcher
-			}
+		if cmp.Or(b.drawer, o.sim.Dispatcher()) != o.sim.Dispatcher() {
+			o.violate("%v has had its budget twice", lease.Span)
 		}
+		b.drawer = o.sim.Dispatcher()
 	}
 }
 
@@ -122,16 +115,10 @@ func (o *oversight) entry(encoded []byte) (applied func(result any)) {
 	if err := command.UnmarshalVT(encoded); err != nil {
 		panic(err)
 	}
-	isStale := command.Sender != nil && command.Sender.Since != l.Cell(int(command.Sender.Cell)).GetSince()
-	searching := o.isSearching(command.GetFinish().GetJob())
 	return func(result any) {
 		switch outcome, _ := result.(ledger.Outcome); {
 		case outcome.Err != nil:
 			return
-		case isStale:
-			o.violate("a command of cell %d took effect after that had moved", command.Sender.Cell)
-		case searching:
-			o.violate("a job ended while a fault search could still void its votes")
 		case command.GetFinish() != nil:
 			o.checkSeal(l.Job(command.GetFinish().Job))
 		}
@@ -154,21 +141,6 @@ func (o *oversight) vote(v *schema.Vote) {
 	if !v.Probe {
 		b.votes = append(b.votes, loggedVote{worker, string(v.Hash), o.sim.Ledger().Pool().Applied, v.Drawn})
 	}
-}
-
-// isSearching asks every cell's present holder.
-func (o *oversight) isSearching(job uint64) bool {
-	if job == 0 || !o.sim.Ledger().Spreads(o.sim.Ledger().Job(job)) {
-		return false
-	}
-	for core := range o.sim.leader.cores() {
-		for cell, dispatcher := range core.Dispatchers() {
-			if core.Ledger().Cell(cell).GetSince() == o.sim.Ledger().Cell(cell).GetSince() && dispatcher.Searching(job) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // checkSeal requires every shard to be in a block that is confirmed.

@@ -1,7 +1,6 @@
 package fleetsim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -25,11 +24,7 @@ type Tactics struct {
 	Linger float64
 	// Reconnect has all reconnect while a gamble is open.
 	Reconnect bool
-	// Flock has all do so through a gateway of their own, which attaches them to the gambler's cell.
-	Flock bool
-	// Huddle has all join one small group, which is kept in one cell.
-	Huddle bool
-	// Unseat has them cut the block's home off from the leader once it has drawn, so that its cell moves.
+	// Unseat has them unseat the leader once it has drawn for a gamble.
 	Unseat bool
 	// Gambles, if set, says which of them may gamble. The others only back them.
 	Gambles func(fleet.Seat) bool
@@ -69,7 +64,7 @@ func (m *machine) play(r *run, takes time.Duration) time.Duration {
 		case plot.Gamble:
 			r.twist = plotTwist
 			m.reconnectFriends()
-			s.unseatHome(lease.Block)
+			s.unseatLeader()
 			return scale(takes, s.config.Tactics.Linger*m.Speed*float64(r.Span.Size()))
 		case plot.Back:
 			r.twist = plotTwist
@@ -91,28 +86,14 @@ func (m *machine) reconnectFriends() {
 	}
 	for number := range s.seats {
 		if seat := &s.seats[number]; seat.plots() && seat.occupant != nil && seat.occupant != m && seat.occupant.attached {
-			s.After(0, func() {
-				if s.Suffer(number, Reconnect, 0); s.config.Tactics.Flock && seat.occupant != nil && !seat.occupant.attached {
-					seat.occupant.cell = m.cell
-				}
-			})
+			s.After(0, func() { s.Suffer(number, Reconnect, 0) })
 		}
 	}
 }
 
-// unseatHome lets plotters know a block's home, which real ones cannot. The leader's cells move only with the leader.
-func (s *Sim) unseatHome(b plot.Block) {
-	const afterDraws, outage = 100 * time.Millisecond, 1500 * time.Millisecond
-	if !s.config.Tactics.Unseat || s.leader == nil {
-		return
+func (s *Sim) unseatLeader() {
+	const afterDraws = 100 * time.Millisecond
+	if s.config.Tactics.Unseat && s.leader != nil {
+		s.After(afterDraws, s.FailOver)
 	}
-	s.After(afterDraws, func() {
-		l := s.Ledger()
-		holder := l.Cell(l.FirstHome(l.Job(b.Job), b.Span)).GetHolder()
-		if number := slices.IndexFunc(s.leader.followers, func(f *follower) bool { return f.name == holder }); number >= 0 {
-			s.Strike(number, CutOff, outage)
-		} else {
-			s.FailOver()
-		}
-	})
 }

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/plot"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -38,9 +37,6 @@ type Config struct {
 	Rules  ledger.Rules
 	Tuning dispatch.Tuning
 	Delays Delays
-	// Cells is the leader's policy, and Followers how many other coordinators can hold some. See [Config.Lay].
-	Cells     coordinator.CellPolicy
-	Followers int
 	// Overseen has every lease, acknowledgement and log entry checked against the trust rules, and panics if one is broken.
 	Overseen bool
 	// MapDiskBytes, if set, has every shard write a flood map, and is the size of a coordinator's disk.
@@ -164,7 +160,7 @@ func (s *Sim) Now() time.Duration { return s.now }
 // Ledger returns the leader's ledger.
 func (s *Sim) Ledger() *ledger.Ledger { return s.leader.core.Ledger() }
 
-// Dispatcher returns the first cell's dispatcher, or nil during an election.
+// Dispatcher returns the leader's, or nil during an election.
 func (s *Sim) Dispatcher() *dispatch.Dispatcher {
 	_, dispatcher, _ := s.leader.core.Leader()
 	return dispatcher

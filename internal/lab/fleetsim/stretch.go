@@ -18,7 +18,6 @@ import (
 type Race struct {
 	Run
 	Policy Policy
-	Layout Layout
 	Tuning dispatch.Tuning
 	// AtOnce, if it is over 1, splits each job among so many analysts, each with an input of its own.
 	AtOnce int
@@ -44,8 +43,6 @@ type Upset string
 const (
 	// LeaderDies and another takes over.
 	LeaderDies Upset = "fail-over"
-	// FollowerDies for five seconds, and its cells move.
-	FollowerDies Upset = "follower-dies"
 	// ManyVanish without a word, and nobody replaces them.
 	ManyVanish Upset = "exodus"
 	// LongStalls outlast leases, again and again.
@@ -115,11 +112,6 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	if _, own := assurances[r.Policy]; !own && (r.Upset == LeaderDies || r.AtOnce > 1) {
 		return nil, errors.New("a rival has no leader to lose, and runs one job at a time")
 	}
-	if err := r.Layout.Validate(r.VoteTime); err != nil {
-		return nil, err
-	} else if r.Upset == FollowerDies && r.Layout.Followers == 0 {
-		return nil, errors.New("the pool has no follower to lose")
-	}
 	names := slices.Clone(r.Jobs)
 	if r.Screening {
 		names = append(names, string(Screening))
@@ -133,9 +125,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 			config.Delays.Tick, config.MapsPerSecond = mapTick, r.MapsPerSecond
 		}
 		order := Order{Shards: r.Shards, InputBytes: r.InputBytes, Assurance: r.Policy.apply(&config)}
-		config.Lay(r.Layout)
 		s := New(config)
-		s.AwaitCells()
 		for _, name := range names {
 			var upset Upset
 			if strings.HasPrefix(name, fleet.Warm) {
@@ -230,7 +220,7 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 	if s.leader != nil && s.Ledger().Job(t.ID) != nil {
 		t.catches = len(s.Ledger().CatchesIn(s.Ledger().Job(t.ID)))
 	}
-	if upset != LeaderDies && upset != FollowerDies { // a new dispatcher counts afresh
+	if upset != LeaderDies { // a new dispatcher counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late
 	}
@@ -259,22 +249,16 @@ func (s *Sim) submitParts(order Order, parts int) *Job {
 }
 
 func (s *Sim) losses() (expiredShards, lateAnswers uint64) {
-	if s.leader == nil {
+	if s.leader == nil || s.Dispatcher() == nil {
 		return 0, 0
 	}
-	for _, dispatcher := range s.Dispatchers() {
-		expired, late := dispatcher.Losses()
-		expiredShards, lateAnswers = expiredShards+expired, lateAnswers+late
-	}
-	return expiredShards, lateAnswers
+	return s.Dispatcher().Losses()
 }
 
 func (s *Sim) befall(upset Upset) {
 	switch upset {
 	case LeaderDies:
 		s.FailOver()
-	case FollowerDies:
-		s.Strike(0, Crash, 5*time.Second)
 	case ManyVanish:
 		for _, number := range s.random.Perm(len(s.seats))[:int(vanishingShare*float64(len(s.seats)))] {
 			s.vacate(&s.seats[number])

@@ -91,8 +91,6 @@ func Repertoire() []Tactics {
 		{Name: "linger", Speed: fast, Slots: 2, Gap: gap, Open: chances, From: tail, Linger: 3},
 		{Name: "dodge", Speed: fast, Slots: 2, Gap: gap, Open: chances, Dodge: true},
 		{Name: "fish", Speed: fast, Slots: 2, Gap: gap, Open: chances, Drop: true, Reconnect: true},
-		{Name: "flock", Speed: fast, Slots: 2, Gap: gap, Open: chances, Reconnect: true, Flock: true},
-		{Name: "huddle", Speed: fast, Slots: 2, Gap: gap, Open: chances, Huddle: true},
 		{Name: "unseat", Speed: fast, Slots: 2, Gap: gap, Open: chances, Unseat: true},
 	}
 }
@@ -100,7 +98,6 @@ func Repertoire() []Tactics {
 // A Trial is a job on a warm pool, whose liars have clean records.
 type Trial struct {
 	Policy Policy
-	Layout Layout
 	// Day is the run whose fleet it has, but for the number of agents and the liars.
 	Day    fleet.Run
 	Agents int

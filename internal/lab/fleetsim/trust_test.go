@@ -84,9 +84,6 @@ func checkPlottersWins(t *testing.T, classes int) (all Risk) {
 	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 300, 700, classes
 	for number, tactics := range Repertoire() {
 		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
-		if trial.Layout = (Layout{}); tactics.Flock || tactics.Huddle || tactics.Unseat {
-			trial.Layout = threeCoordinators
-		}
 		risk, err := trial.Repeat(t.Context(), int64(number*jobs), jobs, func(Risk) {})
 		if all.add(risk); err != nil || risk.Stuck > 0 {
 			t.Fatalf("%s: %+v, %v", tactics.Name, risk, err)

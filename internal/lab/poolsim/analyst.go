@@ -12,11 +12,6 @@ import (
 
 var invitation = []byte("come one, come all")
 
-func inviteAll() *schema.Command {
-	secret := contract.HashOf(invitation)
-	return &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: secret[:], Owner: "owner", OwnerEach: true, MaxUses: 100}}}
-}
-
 // An analyst submits one job, again and again until it is acknowledged, and then
 // watches it. It asks any coordinator, deposed ones too.
 type analyst struct {
@@ -30,7 +25,7 @@ type analyst struct {
 	overturns  uint64
 	lastStatus string
 	// submitting holds back a retry until it is done, or has timed out.
-	submitting, notBefore time.Duration
+	submitting time.Duration
 }
 
 func newAnalyst(f *fullPool, number int) *analyst {
@@ -42,7 +37,7 @@ func newAnalyst(f *fullPool, number int) *analyst {
 func (a *analyst) step() {
 	s := a.f.s
 	p := s.leader()
-	if p == nil || s.now < a.notBefore || a.sawEnd && s.healed {
+	if p == nil || a.sawEnd && s.healed {
 		return
 	}
 	if a.id != 0 {
@@ -56,6 +51,7 @@ func (a *analyst) step() {
 // submit sends everything at once, since the log keeps the order.
 func (a *analyst) submit(p *process) {
 	s, upload, id := a.f.s, 1+a.f.s.rand.Uint64()>>1, 1+a.f.s.rand.Uint64()>>1
+	secret := contract.HashOf(invitation)
 	a.ids = append(a.ids, id)
 	order := &schema.Order{
 		Id: id, Analyst: a.name, Key: "the one job", Contract: a.contract.Encode(),
@@ -63,7 +59,7 @@ func (a *analyst) submit(p *process) {
 	}
 	half := len(a.kernel) / 2
 	for _, command := range []*schema.Command{
-		inviteAll(),
+		{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: secret[:], Owner: "owner", OwnerEach: true, MaxUses: 100}}},
 		{Op: &schema.Command_Chunk{Chunk: &schema.Chunk{Upload: upload, Data: a.kernel[:half]}}},
 		{Op: &schema.Command_Chunk{Chunk: &schema.Chunk{Upload: upload, Offset: uint64(half), Data: a.kernel[half:]}}},
 		{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: a.contract.Kernel[:], Size: uint64(len(a.kernel)), Upload: upload}}},

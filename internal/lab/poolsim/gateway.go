@@ -1,50 +1,41 @@
 package poolsim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// A gateway does what the protocol asks of one: for each cell it follows the latest
-// holder, and reports that cell's agents whenever that changes.
+// A gateway does what the protocol asks of one: it follows the leader of the
+// highest term, and reports all its agents whenever that changes.
 type gateway struct {
 	f     *fullPool
 	down  int
 	links []*link
 
-	// routes has one for each cell that it has heard of.
-	routes []*cellRoute
+	leader *link
+	term   uint64
 
 	sessions    []*session
 	lastSession uint64
-	lastParcel  uint64
-}
 
-// A cellRoute leads to a cell's holder, if it has one.
-type cellRoute struct {
-	holder      *link
-	term, since uint64
-	// parcels are the pieces that the gateway keeps for it.
-	parcels map[uint64][]byte
+	// parcels are the pieces that it keeps for its leader.
+	parcels    map[uint64][]byte
+	lastParcel uint64
 }
 
 type session struct {
 	id    uint64
 	g     *gateway
 	agent *agent
-	cell  int
 }
 
 // A link is a connection to a coordinator. It keeps frames in order, until it breaks.
 type link struct {
 	g        *gateway
 	p        *process
-	cell     int
 	far      *coordinator.Link
 	number   uint64 // among those that the process has opened
 	up, down pipe
@@ -65,23 +56,21 @@ func (p *pipe) send(after func(time.Duration, func()), delay time.Duration, deli
 }
 
 func newGateway(f *fullPool) *gateway {
-	g := &gateway{f: f, routes: []*cellRoute{{}}}
+	g := &gateway{f: f}
 	f.s.every(100*time.Millisecond, g.dial)
 	return g
 }
 
 func (g *gateway) dial() {
-	for cell := range g.routes {
-		for _, m := range g.f.s.members {
-			p := m.process
-			if g.down > 0 || p == nil || !p.awake() || slices.ContainsFunc(g.links, func(l *link) bool { return l.p == p && l.cell == cell }) {
-				continue
-			}
-			p.linksOpened++
-			l := &link{g: g, p: p, cell: cell, number: p.linksOpened}
-			g.links = append(g.links, l)
-			l.far = p.core().OpenCellLink(cell, func() { p.after(g.f.s.upTo(300*time.Microsecond), l.write) })
+	for _, m := range g.f.s.members {
+		p := m.process
+		if g.down > 0 || p == nil || !p.awake() || slices.ContainsFunc(g.links, func(l *link) bool { return l.p == p }) {
+			continue
 		}
+		p.linksOpened++
+		l := &link{g: g, p: p, number: p.linksOpened}
+		g.links = append(g.links, l)
+		l.far = p.core().OpenLink(func() { p.after(g.f.s.upTo(300*time.Microsecond), l.write) })
 	}
 }
 
@@ -102,28 +91,21 @@ func (l *link) close() {
 	l.closed = true
 	l.g.links = slices.DeleteFunc(slices.Clone(l.g.links), func(other *link) bool { return other == l })
 	l.up.send(l.p.after, l.g.f.s.delay(), func() { l.p.core().CloseLink(l.far) })
-	l.g.chooseHolder(l.cell)
+	l.g.chooseLeader()
 }
 
 func (l *link) read(frame *wire.ToGateway) {
 	g := l.g
 	if frame.Leadership != nil && !l.closed {
 		l.said = frame.Leadership
-		g.chooseHolder(l.cell)
+		g.chooseLeader()
 	}
 	for _, id := range frame.DroppedParcels {
-		delete(g.routes[l.cell].parcels, id)
+		delete(g.parcels, id)
 	}
 	for _, delivery := range frame.Deliveries {
 		at := slices.IndexFunc(g.sessions, func(s *session) bool { return s.id == delivery.Session })
-		switch {
-		case g.routes[l.cell].holder != l || at < 0 || g.sessions[at].cell != l.cell:
-		case delivery.BelongsIn != nil:
-			s := g.sessions[at]
-			s.cell = int(*delivery.BelongsIn)
-			g.followLayout(max(len(g.routes), s.cell+1))
-			s.send(&wire.Event{Attach: s.agent.hello()})
-		default:
+		if g.leader == l && at >= 0 {
 			if a := g.sessions[at].agent; delivery.Frame.Welcome != nil {
 				// Asking for it would take most of a seed's time, and randomness that is not the seed's.
 				a.voteKey = wire.DeriveVoteKey(l.p.core().Ledger().Pool().Secret, a.publicKey())
@@ -133,69 +115,53 @@ func (l *link) read(frame *wire.ToGateway) {
 	}
 }
 
-func (g *gateway) chooseHolder(cell int) {
-	best := cellRoute{parcels: map[uint64][]byte{}}
+func (g *gateway) chooseLeader() {
+	var best *link
+	var term uint64
 	for _, l := range g.links {
-		if l.cell == cell && l.said.GetLeading() && cmp.Or(cmp.Compare(l.said.Since, best.since), cmp.Compare(l.said.Term, best.term)) > 0 {
-			best.holder, best.term, best.since = l, l.said.Term, l.said.Since
+		if l.said.GetLeading() && l.said.Term > term {
+			best, term = l, l.said.Term
 		}
 	}
-	old := *g.routes[cell]
-	if old.holder == best.holder && old.term == best.term && old.since == best.since {
+	old, oldTerm := g.leader, g.term
+	if old == best && oldTerm == term {
 		return
 	}
-	*g.routes[cell] = best
-	if l := old.holder; l != nil && l.said.Leading && l.said.Term == old.term && l.said.Since == old.since {
-		l.close()
+	g.leader, g.term, g.parcels = best, term, map[uint64][]byte{}
+	if old != nil && old.said.Leading && old.said.Term == oldTerm {
+		old.close()
 	}
-	if best.holder == nil {
-		return
-	}
-	if cell == ledger.FirstCell {
-		g.followLayout(int(best.holder.said.Cells))
-	}
-	report := &wire.FromGateway{Reported: true}
-	for _, s := range g.sessions {
-		if s.cell == cell {
+	if best != nil {
+		report := &wire.FromGateway{Reported: true}
+		for _, s := range g.sessions {
 			report.Events = append(report.Events, &wire.Event{Session: s.id, Attach: s.agent.hello()})
 		}
-	}
-	g.routes[cell].send(report)
-}
-
-func (g *gateway) followLayout(cells int) {
-	for len(g.routes) < cells {
-		g.routes = append(g.routes, &cellRoute{})
-	}
-	for _, s := range g.sessions {
-		if s.cell >= cells {
-			s.cell = ledger.FirstCell
-		}
+		g.send(report)
 	}
 }
 
-func (r *cellRoute) send(frame *wire.FromGateway) {
-	if l := r.holder; l != nil {
-		frame.Term, frame.Since = r.term, r.since
-		l.up.send(l.p.after, l.g.f.s.delay(), func() { l.p.core().Receive(l.far, frame) })
+func (g *gateway) send(frame *wire.FromGateway) {
+	if l := g.leader; l != nil {
+		frame.Term = g.term
+		l.up.send(l.p.after, g.f.s.delay(), func() { l.p.core().Receive(l.far, frame) })
 	}
 }
 
 func (s *session) send(event *wire.Event) {
 	event.Session = s.id
 	for _, piece := range event.Pieces {
-		if g := s.g; g.routes[s.cell].holder != nil && len(piece.Data) > 0 && g.f.s.chance(0.9) { // or else it has no room
+		if g := s.g; g.leader != nil && len(piece.Data) > 0 && g.f.s.chance(0.9) { // or else it has no room
 			g.lastParcel++
-			g.routes[s.cell].parcels[g.lastParcel] = piece.Data
+			g.parcels[g.lastParcel] = piece.Data
 			piece.Parcel, piece.ParcelBytes, piece.Data = g.lastParcel, uint32(len(piece.Data)), nil
 		}
 	}
-	s.g.routes[s.cell].send(&wire.FromGateway{Events: []*wire.Event{event}})
+	s.g.send(&wire.FromGateway{Events: []*wire.Event{event}})
 }
 
 func (g *gateway) connect(a *agent) *session {
 	g.lastSession++
-	s := &session{g.lastSession, g, a, ledger.FirstCell}
+	s := &session{g.lastSession, g, a}
 	g.sessions = append(g.sessions, s)
 	s.send(&wire.Event{Attach: a.hello()})
 	return s
@@ -210,10 +176,7 @@ func (g *gateway) crash(outage time.Duration) {
 	g.down++
 	g.f.s.after(outage, func() { g.down-- })
 	links, sessions := g.links, g.sessions
-	g.links, g.sessions = nil, nil
-	for _, r := range g.routes {
-		*r = cellRoute{}
-	}
+	g.links, g.sessions, g.leader, g.term = nil, nil, nil, 0
 	for _, l := range links {
 		l.close()
 	}

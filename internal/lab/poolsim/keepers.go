@@ -48,11 +48,10 @@ func (c *coreApp) receiver(task *keeper.Task) func(uint64, [][]byte) error {
 		s := c.f.s
 		var shipment []byte
 		for _, g := range c.f.gateways {
-			at := slices.IndexFunc(g.routes, func(r *cellRoute) bool { return r.holder != nil && r.holder.p == c.p && r.holder.number == gateway })
-			if at >= 0 && (s.healed || s.chance(0.95)) {
+			if g.leader != nil && g.leader.p == c.p && g.leader.number == gateway && (s.healed || s.chance(0.95)) {
 				s.count("parcels shipped")
 				for _, id := range task.Shipments()[gateway] {
-					shipment = append(shipment, g.routes[at].parcels[id]...)
+					shipment = append(shipment, g.parcels[id]...)
 				}
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -17,8 +16,6 @@ type network struct {
 	cuts map[route]int
 	// storms counts the spells of loss and delay that are under way.
 	storms int
-	// losesRelay, if a test sets it, says which of those do not arrive.
-	losesRelay func(*schema.Relay) bool
 }
 
 type route struct{ from, to string }

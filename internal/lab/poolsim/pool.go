@@ -33,7 +33,6 @@ type fullPool struct {
 	busy     float64
 	slots    uint32
 	batching coordinator.Batching
-	cells    coordinator.CellPolicy
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
@@ -68,7 +67,7 @@ func newFullPool(s *sim) *fullPool {
 
 func (f *fullPool) strike() {
 	s := f.s
-	if s.healed || s.now < f.analysts[0].notBefore {
+	if s.healed {
 		return
 	}
 	switch a, g := pick(&s.world, f.agents...), pick(&s.world, f.gateways...); s.rand.IntN(5) {
@@ -94,9 +93,6 @@ func (f *fullPool) unfinished() string {
 		if !a.sawEnd {
 			return fmt.Sprintf("%s waits for its job: %s", a.name, a.lastStatus)
 		}
-	}
-	if f.cells.PerCoordinator > 0 {
-		return f.lacksCells()
 	}
 	return ""
 }
@@ -129,12 +125,7 @@ func (f *fullPool) boot(p *process) app {
 	s, began := f.s, f.s.now
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.rand.Uint64())
-	var relay func(*schema.Relay)
-	if f.cells.PerCoordinator > 0 {
-		relay = func(message *schema.Relay) { s.relay(p, message) }
-	}
 	core := coordinator.NewCore(coordinator.CoreConfig{
-		Cells: f.cells, Relay: relay,
 		Rules: f.rules, Tuning: dispatch.DefaultTuning(), SigningKey: signingKey(),
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   p.date,
@@ -158,9 +149,6 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 	}
 	if index > c.f.applied {
 		c.f.applied = index
-		if c.f.cells.PerCoordinator > 0 {
-			c.f.s.countCells(c.Ledger(), entry, outcome)
-		}
 		c.f.s.checkObjects(c.Ledger(), index)
 		for _, a := range c.f.analysts {
 			a.noteOverturns(c.Ledger())
@@ -172,7 +160,7 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 
 func (c *coreApp) checkEstimates() {
 	err := c.Ledger().CheckEstimates()
-	for _, dispatcher := range c.Dispatchers() {
+	if _, dispatcher, _ := c.Leader(); dispatcher != nil {
 		err = cmp.Or(err, dispatcher.CheckEstimates())
 	}
 	if err != nil {

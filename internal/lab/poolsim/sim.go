@@ -62,8 +62,6 @@ type Options struct {
 	LogOnly bool
 	// NoFiles has no job keep files, and changes no other draw.
 	NoFiles bool
-	// Cells gives each coordinator a cell before the faults begin.
-	Cells bool
 	// Trace gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -113,10 +111,7 @@ func newSim(seed uint64, options Options) *sim {
 	if options.LogOnly {
 		s.work = newCounting(s)
 	} else {
-		f := newFullPool(s)
-		if s.work = f; options.Cells {
-			f.divide()
-		}
+		s.work = newFullPool(s)
 	}
 	return s
 }
@@ -149,9 +144,6 @@ func (s *sim) run() {
 	}
 	if s.chance(0.6) { // otherwise the faults meet the founding
 		s.takeImages()
-	}
-	if f, isFull := s.work.(*fullPool); isFull && f.cells.PerCoordinator > 0 {
-		f.awaitCells()
 	}
 	// Each seed has its own few kinds of fault, which reaches deeper than always mixing all.
 	share := pick(&s.world, 0.2, 0.5, 1)

@@ -2,7 +2,6 @@ package poolsim
 
 import (
 	"bytes"
-	"cmp"
 	"flag"
 	"slices"
 	"strings"
@@ -10,9 +9,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/heap"
-	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
@@ -204,72 +200,6 @@ func TestFoundingSurvivesEmptiedDisks(t *testing.T) {
 			t.Fatalf("seed %d: %s", seed, violation.What)
 		}
 	}
-}
-
-func TestPoolOfCellsKeepsItsPromises(t *testing.T) {
-	tier.Long(t)
-	summary := Sweep(t.Context(), 1, *seeds, Options{Cells: true}, func(uint64) {})
-	for _, violation := range summary.Violations {
-		t.Error(violation)
-	}
-	for _, name := range []string{
-		"votes relayed", "cell moved", "stale cell fenced", "seal held for a cell", "work referred to another cell",
-		"batch put by a follower's cell", "large value stored by a follower's cell",
-	} {
-		if summary.Counts[name] == 0 && !t.Failed() {
-			t.Errorf("no seed had %q", name)
-		}
-	}
-}
-
-// A follower's command waits, while a disk that has its object is emptied, and catches up without that.
-func TestARelayedCommandNamesNoObjectThatHasSinceLostItsMajority(t *testing.T) {
-	tier.Long(t)
-	emptied := 0
-	for seed := range uint64(8) {
-		s := newSim(seed, Options{Cells: true})
-		s.net.latency = time.Millisecond
-		violation := s.catch(func() {
-			for _, m := range s.members {
-				m.syncTime = time.Millisecond
-				m.start()
-			}
-			s.work.(*fullPool).awaitCells()
-			var emptiedAt time.Duration
-			s.net.losesRelay = func(message *schema.Relay) bool {
-				if object := objectIn(message); object != nil && emptiedAt == 0 {
-					has := slices.IndexFunc(s.members, func(m *member) bool {
-						return m.name != message.Holder && m.disk.has(objects.Name(ledger.NameOf(object)))
-					})
-					emptiedAt, emptied = s.now, emptied+1
-					s.after(0, func() { s.forget(s.members[has], newDisk(&s.world)) })
-				}
-				return objectIn(message) != nil && s.now < emptiedAt+3*time.Second
-			}
-			s.runFor(8 * time.Second)
-			s.heal()
-		})
-		if violation != nil {
-			t.Errorf("seed %d: %s", seed, violation.What)
-		}
-	}
-	if emptied == 0 {
-		t.Error("no follower's cell put an object")
-	}
-}
-
-func objectIn(message *schema.Relay) (object *schema.Object) {
-	for _, news := range message.Cells {
-		for _, entry := range news.Entries {
-			command := new(schema.Command)
-			_ = command.UnmarshalVT(entry) // a core has encoded it
-			object = cmp.Or(object, command.GetAddBatch().GetObject())
-			for _, v := range command.GetVotes().GetVotes() {
-				object = cmp.Or(object, v.Object)
-			}
-		}
-	}
-	return object
 }
 
 // In this seed, two of three members each lost their log's copy of the checkpoint, and then their store.

@@ -75,7 +75,7 @@ func bySubmission(a, b *work) int { return cmp.Compare(a.rank.serial, b.rank.ser
 func (w *work) isDormant() bool { return w.inAgenda < 0 }
 
 func (w *work) hasNothingOut() bool {
-	return len(w.tasks)+len(w.waiting)+len(w.backlog.spans)+len(w.searches) == 0 && !w.proposing
+	return len(w.tasks)+len(w.waiting)+len(w.backlog.spans)+len(w.searches) == 0
 }
 
 // totals add up what each work had in hand when it was last counted, so that nothing need go through them all.
@@ -170,7 +170,6 @@ func (d *Dispatcher) tend(w *work) {
 	d.prolongRecheck(w)
 	d.advanceSearches(w)
 	d.reportSlips(w)
-	d.tendCell(w)
 	d.giveUpIfHopeless(w)
 	d.giveUpOnNoise(w)
 	d.checkStragglers(w, d.now-w.tendedAt, d.stepsFor(w))

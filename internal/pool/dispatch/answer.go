@@ -68,7 +68,6 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	}
 	if l != nil {
 		v.Seconds = l.seconds
-		d.addHandover(v, l.task)
 	} else {
 		d.lateAnswers++
 	}

@@ -59,53 +59,30 @@ func (q *backlog) startsBefore(shard uint64) bool {
 	return len(q.spans) > 0 && q.spans[0].Start < shard
 }
 
-// readLedger finds this cell's uncut shards of the job, and puts its open blocks in the backlog.
+// readLedger finds the job's uncut shards, and puts its open blocks in the backlog.
 func (d *Dispatcher) readLedger(w *work) {
 	w.uncut = newUncut(w.contract.Shards, w.job.Page(0).Span().Size())
 	blankFrom := w.job.BlankFrom()
 	for number := range w.job.Pages() {
 		p := w.job.Page(number)
 		if p.Span().Start >= blankFrom {
-			d.takeBlankPages(w, p.Span().Start)
+			// A job has thousands of pages, and a new leader may find thousands of jobs just begun. So it reads none of these.
+			w.uncut.add(gap{p.Span().Start, w.contract.Shards})
 			return
-		}
-		if d.cuts(w.job, p.Span().Start) {
-			w.takePage(p)
 		}
 		if p.Settled() {
 			continue
 		}
+		if !w.job.Sealed() { // a sealed job's other blocks are in its archive
+			for g := range gapsIn(p) {
+				w.uncut.add(g)
+			}
+		}
 		for b := range p.Blocks() {
-			if !b.Settled() && d.isHomeOf(b) {
+			if !b.Settled() {
 				w.backlog.add(b.Span())
 			}
 		}
-	}
-}
-
-// takeBlankPages takes this cell's pages from a shard on, and reads none. A job has thousands, and a new leader may find thousands of jobs just begun.
-func (d *Dispatcher) takeBlankPages(w *work, from uint64) {
-	for g := (gap{from, from}); g.start < w.contract.Shards; g.start = g.end {
-		isOwn := d.cuts(w.job, g.start)
-		if !d.ledger.Spreads(w.job) {
-			g.end = w.contract.Shards
-		}
-		for g.end < w.contract.Shards && d.cuts(w.job, g.end) == isOwn {
-			g.end = w.uncut.pageOf(g.end).end
-		}
-		if isOwn {
-			w.dealt += g.end - g.start
-			w.uncut.add(g)
-		}
-	}
-}
-
-func (w *work) takePage(p ledger.Page) {
-	if w.dealt += p.Span().Size(); p.Settled() || w.job.Sealed() { // a sealed job's other blocks are in its archive
-		return
-	}
-	for g := range gapsIn(p) {
-		w.uncut.add(g)
 	}
 }
 
@@ -158,7 +135,7 @@ func (d *Dispatcher) reopen(w *work, span reduce.Block) *task {
 		return nil
 	}
 	b := w.job.Block(span)
-	if !b.Exists() || b.Settled() || !d.isHomeOf(b) {
+	if !b.Exists() || b.Settled() {
 		return nil
 	}
 	t := d.addTask(w, span)

@@ -19,7 +19,7 @@ func (d *Dispatcher) CheckBooks() error {
 		errs = append(errs, fmt.Errorf("the totals are %+v, but the jobs add up to %+v", d.total, total))
 	}
 	for _, j := range d.ledger.OpenJobs() {
-		if d.needsRuns(j) && d.hasPartIn(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
+		if d.needsRuns(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
 			errs = append(errs, fmt.Errorf("job %d needs runs, and has been forgotten", j.ID()))
 		}
 	}
@@ -83,12 +83,8 @@ func (d *Dispatcher) checkCuts(w *work) error {
 		}
 	}
 	for number := range w.job.Pages() {
-		p := w.job.Page(number)
-		if !d.cuts(w.job, p.Span().Start) {
-			gaps = slices.DeleteFunc(slices.AppendSeq(gaps, gapsIn(p)), func(g gap) bool { return g.start == g.end })
-		}
-		for b := range p.Blocks() {
-			if b.Settled() || !d.isHomeOf(b) || w.taskAt(b.Span()) == nil && slices.Contains(w.backlog.spans, b.Span()) {
+		for b := range w.job.Page(number).Blocks() {
+			if b.Settled() || w.taskAt(b.Span()) == nil && slices.Contains(w.backlog.spans, b.Span()) {
 				gaps = append(gaps, wholeGap(b.Span()))
 			}
 		}

@@ -70,7 +70,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		if !a.MayVote() {
 			caught++
 		}
-		if a.stoppedAt != never || !a.MayVote() || d.isSeldomDrawn(a, r) {
+		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
 		capacity := min(a.SpeedNow(), maxSpeedRatio*cmp.Or(r.census.medianSpeed, 1)) * float64(a.Slots()) * standsFor

@@ -17,7 +17,6 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 // stopAwaitingTheAbsent is for a task whose lease is with an agent that has gone, and that nobody
 // else can take. While it seems to have its leases, nothing else would close it or ask a backer again.
 func (d *Dispatcher) stopAwaitingTheAbsent(t *task) {
-	d.referIfHeldUp(t)
 	if t.place < 0 || t.side || t.firstIndex == 0 {
 		return
 	}

@@ -49,7 +49,6 @@ type Outbox interface {
 // calls [Dispatcher.Tick] every few tens of milliseconds.
 type Dispatcher struct {
 	ledger *ledger.Ledger
-	cell   int
 	tuning Tuning
 	out    Outbox
 	// random is secret, and sampler for whatever needs no secrecy.
@@ -98,17 +97,17 @@ type Dispatcher struct {
 	expiredShards, lateAnswers uint64
 }
 
-// New returns the dispatcher of a cell that begins anew, as under a new leader. The seed keys its
+// New returns the dispatcher of a new leader. The seed keys its
 // draws, so it must be secret, and never be used again.
-func New(l *ledger.Ledger, cell int, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
+func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
 	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
-		ledger: l, cell: cell, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
+		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		sampler: rand.New(rand.NewPCG(1, 1)), pace: newPace(tuning.VotesPerSecond),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lackFiles: map[uint64]bool{}, queue: newQueue(),
 		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
-	d.referee = trust.New(l, cell, d.random, func() float64 { return d.now })
+	d.referee = trust.New(l, d.random, func() float64 { return d.now })
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
@@ -154,7 +153,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	d.referee.Observe(command, outcome)
 	d.observeChecks(command, outcome)
 	d.observeRecount(command, outcome)
-	d.observeCells(command, outcome)
 	d.recalling.observe(command.GetRecall(), outcome.Err)
 	for _, j := range outcome.Changed {
 		d.follow(j)
@@ -171,7 +169,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, c := range outcome.Caught {
 		d.dismiss(d.agent(c.Worker.ID()))
 	}
-	for _, ref := range prefetch.Ahead(d.concerning(outcome), d.PrefetchBlocks) {
+	for _, ref := range prefetch.Ahead(outcome.Reviewed, d.PrefetchBlocks) {
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {

@@ -1,5 +1,5 @@
-// Package dispatch decides who runs what. Only the holder of a cell has a [Dispatcher], and loses it with
-// that cell. It reads the ledger's views and proposes commands, and package trust draws every
+// Package dispatch decides who runs what. Only the leader has a [Dispatcher], and loses it with
+// the lead. It reads the ledger's views and proposes commands, and package trust draws every
 // agent that checks a vote. So a mistake here can waste time, but cannot change an answer.
 //
 // # The records
@@ -32,7 +32,6 @@
 //     reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
 //   - Machines that have long gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
-//   - Several cells, each with a dispatcher: cell.go picks out this one's part, and referral.go passes work on.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Sealed jobs: checks.go has blocks run once more, rounds.go says which, and checkshare.go finds them time on a busy pool.
 //   - Few owners: closing.go and pairing.go.

@@ -25,8 +25,6 @@ type faultSearch struct {
 	begun    bool
 	// mayBePassing says that it is for a slip, which its worker has yet to repeat. isResumed says that it may have been begun before.
 	mayBePassing, isResumed bool
-	// announced says that the other cells know of it as it stands.
-	announced bool
 
 	// span is the smallest range so far on which the liar answered lie.
 	span reduce.Block
@@ -98,16 +96,10 @@ func (d *Dispatcher) followCatch(c ledger.Catch) (isNewFault bool) {
 	if w == nil || !d.needsSearch(c) {
 		return false
 	}
-	// The liar's cell narrows, and tells the others when to look. One that begins anew may have missed that.
-	isOwn := d.ledger.CellOf(c.Worker) == d.cell
-	if d.ledger.Spreads(c.Job) && c.Job.HeldSince(d.cell) < c.Verdict.Index {
-		return false
-	}
 	if s, isNew := d.searchFor(w, c); isNew {
-		s.announced = !isOwn
 		d.beginSearch(s)
 	}
-	return isOwn
+	return true
 }
 
 // searchFor finds or makes the search for a lie. It returns nil if searches are off.
@@ -122,39 +114,6 @@ func (d *Dispatcher) searchFor(w *work, c ledger.Catch) (s *faultSearch, isNew b
 	s = &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
 	w.searches = append(w.searches, s)
 	return s, true
-}
-
-// announceSearch has the other cells widen it too.
-func (d *Dispatcher) announceSearch(s *faultSearch) {
-	if s.announced || !d.ledger.Spreads(s.work.job) {
-		return
-	}
-	s.announced = true
-	d.out.Propose(&schema.Command{Op: &schema.Command_Widen{Widen: &schema.Widening{
-		Job: s.work.id, Worker: uint32(s.catch.Worker.ID()), Verdict: s.catch.Verdict.Index,
-		Span: &schema.Span{Start: s.span.Start, Level: uint32(s.span.Level)}, Lie: s.lie, Repeated: s.repeated,
-	}}})
-}
-
-// joinSearch is for one that another cell has announced.
-func (d *Dispatcher) joinSearch(news *schema.Widening) {
-	w := d.wake(news.Job)
-	if w == nil {
-		return
-	}
-	c, found := d.catchBehind(w.job, news)
-	if !found {
-		return
-	}
-	switch s, isNew := d.searchFor(w, c); {
-	case isNew:
-		s.span, s.lie = reduce.Block{Start: news.Span.GetStart(), Level: uint8(news.Span.GetLevel())}, bytes.Clone(news.Lie)
-		s.repeated, s.announced = news.Repeated, true
-		d.beginSearch(s)
-	case s != nil && news.Repeated && !s.repeated:
-		s.repeated, s.announced = true, true
-		d.widen(s)
-	}
 }
 
 func (d *Dispatcher) beginSearch(s *faultSearch) {
@@ -214,7 +173,6 @@ func (d *Dispatcher) widen(s *faultSearch) {
 	}
 	if s.repeated || !d.isExposed(s.catch.Worker) {
 		s.next, s.unasked = d.random.IntN(max(len(d.agents), 1)), len(d.agents)
-		d.announceSearch(s)
 	}
 }
 
@@ -265,7 +223,7 @@ func (d *Dispatcher) suspect(s *faultSearch, a *agent) {
 	a.exposed, s.suspects = true, append(s.suspects, a)
 	s.deadline = max(s.deadline, d.probeDeadline(s, s.catch.Span, a.Speed()))
 	if !s.repeated {
-		s.repeated, s.announced = true, false
+		s.repeated = true
 		d.widen(s)
 	}
 }
@@ -340,7 +298,7 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	w, agents := s.work, s.work.roster.Size()
 	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
-	chance := max(1.0/sampleOneIn, max(leastSample*d.shareOf(w.job), affordable)/float64(agents))
+	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
 	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.roster.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
@@ -383,10 +341,7 @@ func (d *Dispatcher) Searching(job uint64) bool {
 		return slices.ContainsFunc(w.searches, d.holdsSeal)
 	}
 	j := d.ledger.Job(job)
-	if j != nil && d.ledger.Spreads(j) {
-		return j.HeldSince(d.cell) != 0
-	}
-	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(append(d.ledger.CatchesIn(j), d.ledger.SlipsIn(j, d.cell)...), d.needsSearch)
+	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(append(d.ledger.CatchesIn(j), d.ledger.SlipsIn(j)...), d.needsSearch)
 }
 
 // SearchedThrough returns a log index up to which all catches in a job have had their searches.

@@ -20,7 +20,7 @@ type recalling struct {
 
 func (d *Dispatcher) searchArchives() {
 	r := &d.recalling
-	if d.now < r.searchAgainAt || !d.isFirstCell() {
+	if d.now < r.searchAgainAt {
 		return
 	}
 	if r.afterRecall, r.proposed = d.ledger.SearchArchives(r.search); r.proposed == nil {

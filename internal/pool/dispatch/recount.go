@@ -7,7 +7,7 @@ import (
 
 // askForRecount has the ledger go on with its recounts, one command at a time, so that votes get their turns.
 func (d *Dispatcher) askForRecount() {
-	if d.isFirstCell() && d.ledger.Recounting() && !d.recountAsked {
+	if d.ledger.Recounting() && !d.recountAsked {
 		d.recountAsked = true
 		d.out.Propose(&schema.Command{Op: &schema.Command_Recount{Recount: true}})
 	}

@@ -66,10 +66,10 @@ func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int
 	return Presence{}, 0, false
 }
 
-// OwnersAtWork returns how many could run a job's blocks now, but counts no further than most. Other cells are taken to have that many.
+// OwnersAtWork returns how many could run a job's blocks now, but counts no further than most.
 func (d *Dispatcher) OwnersAtWork(job uint64, most int) int {
 	w, owners := d.workByID[job], map[uint32]bool{}
-	if w == nil || d.ledger.Spreads(w.job) {
+	if w == nil {
 		return most
 	}
 	for a := range d.agentsOf(w.roster) {

@@ -92,8 +92,6 @@ type round struct {
 	visitsDue   float64
 	pages       map[int]*checkedPage
 	skipped     int
-	// leftToOthers says that other cells have yet to check some of the job.
-	leftToOthers bool
 
 	// report gathers what is yet to be logged. Only one is on its way at a time, so no page counts as done if a dissent in it was refused.
 	report     *schema.Checked
@@ -110,7 +108,7 @@ type checkedPage struct {
 }
 
 func (d *Dispatcher) wantsChecks(j *ledger.Job, kind schema.CheckKind) bool {
-	return j.NeedsChecks(kind) && !d.ledger.ReadsLostFiles(j) && d.hasPartIn(j)
+	return j.NeedsChecks(kind) && !d.ledger.ReadsLostFiles(j)
 }
 
 // followChecks gives a job the turns that its state asks for, and ends the rounds that it no longer needs.
@@ -159,9 +157,9 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 		d.endRound(d.checking.rounds[0])
 	}
 	if report := command.GetChecked(); report != nil {
-		isLast := report.Done && d.proposed(command) // even if the job has lost a checker meanwhile
-		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && !isLast && d.wantsChecks(r.job, r.kind) {
-			r.reporting = r.reporting && !d.proposed(command)
+		// The last report ends the round even if the job has lost a checker meanwhile.
+		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && !report.Done && d.wantsChecks(r.job, r.kind) {
+			r.reporting = false
 		} else {
 			d.endRound(r)
 		}
@@ -229,7 +227,7 @@ func (d *Dispatcher) openChecks(kind schema.CheckKind) {
 	for _, r := range rounds {
 		room := min(most, d.roomForChecks(r.trust.Roster().Size())-len(r.open))
 		if room > 0 && len(r.ahead) == 0 && !r.cursor.Done {
-			r.list(d.ownChecks(r, d.ledger.BlocksToCheck(r.job, r.kind, &r.cursor)))
+			r.list(d.ledger.BlocksToCheck(r.job, r.kind, &r.cursor))
 			if len(r.ahead) == 0 && !r.cursor.Done {
 				return // to list takes time, even if it finds nothing
 			}
@@ -348,7 +346,7 @@ func (r *round) close(c *check) {
 // reportRound logs what a round has found, and ends it once there is no more.
 func (d *Dispatcher) reportRound(r *round) {
 	report, isOver := r.report, r.cursor.Done && len(r.ahead)+len(r.open) == 0
-	report.Done = isOver && r.skipped == 0 && !r.leftToOthers
+	report.Done = isOver && r.skipped == 0
 	switch hasNews := report.Done || report.Runs > 0 || len(report.Pages)+len(report.Dissents) > 0; {
 	case r.reporting && d.now > r.reportedAt+reportPatience, !r.reporting && isOver && !hasNews:
 		d.endRound(r)

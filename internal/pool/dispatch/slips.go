@@ -14,9 +14,6 @@ import (
 const slipReportPeriod = 1
 
 func (d *Dispatcher) followSlip(slip ledger.Catch) {
-	if d.ledger.CellOf(slip.Worker) != d.cell {
-		return
-	}
 	if w := d.wake(slip.Job.ID()); w != nil {
 		d.searchAfterSlip(w, slip)
 	}
@@ -56,7 +53,7 @@ func (d *Dispatcher) reportSlips(w *work) {
 			through = min(through, s.catch.Verdict.Index-1)
 		}
 	}
-	if slips := d.ledger.SlipsIn(w.job, d.cell); len(slips) > 0 && slips[0].Verdict.Index <= through {
+	if slips := d.ledger.SlipsIn(w.job); len(slips) > 0 && slips[0].Verdict.Index <= through {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Searched{Searched: &schema.Searched{Job: w.id, Through: through}}})
 	}
 }
@@ -70,20 +67,4 @@ func (d *Dispatcher) hearSlipAgain(s *faultSearch, v *schema.Vote) {
 	} else {
 		d.widen(s)
 	}
-}
-
-// catchBehind returns what another cell's search is for. Unless the ledger has that catch, it is a slip.
-func (d *Dispatcher) catchBehind(j *ledger.Job, news *schema.Widening) (_ ledger.Catch, found bool) {
-	for _, c := range d.ledger.CatchesIn(j) {
-		if uint32(c.Worker.ID()) == news.Worker && c.Verdict.Index == news.Verdict {
-			return c, true
-		}
-	}
-	worker, shard := d.ledger.Worker(ledger.WorkerID(news.Worker)), news.Span.GetStart()
-	for b := range j.PageOf(shard).Blocks() {
-		if span := b.Span(); span.Start <= shard && shard < span.End() && worker.Slips() > 0 {
-			return ledger.Catch{Worker: worker, BlockRef: ledger.BlockRef{Job: j, Span: span}, Verdict: &schema.Verdict{Index: news.Verdict}}, true
-		}
-	}
-	return ledger.Catch{}, false
 }

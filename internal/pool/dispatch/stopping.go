@@ -25,9 +25,9 @@ func (w *work) keptSize() float64 {
 // Slots returns how many a job can count on. For one that is not running, that is the whole fleet's.
 func (d *Dispatcher) Slots(job uint64) int {
 	if w := d.workByID[job]; w != nil {
-		return int(float64(w.slots()) / d.shareOf(w.job))
+		return w.slots()
 	}
-	return int(float64(d.everyone.census.slots) / d.ledger.ShareOfCell(d.cell))
+	return d.everyone.census.slots
 }
 
 func (w *work) slots() int {

@@ -47,7 +47,6 @@ func (d *Dispatcher) findAgent(t *task) (grant trust.Grant) {
 	if grant.Machine() == nil {
 		t.work.retryAt = d.now + retryInterval
 		d.closeIfAllHeard(t)
-		d.referIfStuck(t)
 	}
 	return grant
 }

@@ -28,7 +28,6 @@ type task struct {
 	long              bool // as of its last draw, and only from the head start on
 	scout             bool
 	fromBacklog       bool
-	referring         bool // it is among those that its work is to refer
 	// A side task is one lease, for a fault search or a probation, on shards that need no more votes.
 	side bool
 
@@ -138,7 +137,7 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 	}
 	b := ref.Job.Block(ref.Span)
 	t := w.taskAt(ref.Span)
-	if t == nil && b.Exists() && d.cuts(ref.Job, ref.Span.Start) {
+	if t == nil && b.Exists() {
 		d.yield(w, ref.Span)
 	}
 	switch {
@@ -152,10 +151,6 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		if b.Proven() && b.HasValue() {
 			w.known = ref.Span
 			d.sample(t)
-		}
-	case !d.isHomeOf(b):
-		if t != nil {
-			d.dropTask(t)
 		}
 	case t == nil && b.Screened() && !d.hasRoomToReopen(w) && !d.isContested(b):
 		w.backlog.add(ref.Span)
@@ -209,9 +204,6 @@ func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	t.firstIndex, t.missing = count.FirstIndex, count.Missing
 	if t.Waived() {
 		t.leaveBacklog() // it may wait for days
-	}
-	if t.NeedsFirstCell() {
-		t.referSoon()
 	}
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
 	t.pressing = count.Contested() || count.Failing

@@ -175,8 +175,7 @@ func (d *Dispatcher) haveAllFailed(t *task, helps func(*trust.Machine) bool) (al
 func (d *Dispatcher) giveUpIfHopeless(w *work) {
 	t := w.hopeless
 	if t == nil || w.uncut.shards > 0 && w.hasFreshWork() || w.backlog.startsBefore(t.span.Start) ||
-		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) ||
-		d.ledger.Spreads(w.job) && w.job.SettledPrefix() < t.span.Start {
+		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
 		return
 	}
 	d.fail(w, t.trouble.failure.Shard, t.trouble.String())

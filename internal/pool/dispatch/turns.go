@@ -21,7 +21,7 @@ const (
 
 // canWait reports whether a job without a work needs none until its turn comes.
 func (d *Dispatcher) canWait(j *ledger.Job) bool {
-	return j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID()) && j.HeldSince(d.cell) == 0
+	return j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID())
 }
 
 // joinLine is for a job that has so many shards to cut.
@@ -69,7 +69,7 @@ func (d *Dispatcher) wake(job uint64) *work {
 
 // takePlace is for a new work. A new leader may find blocks out in all of a sweep's jobs, and those go on taking turns.
 func (d *Dispatcher) takePlace(w *work) {
-	w.rank = rankOf(w.job, w.dealt-w.uncut.shards)
+	w.rank = rankOf(w.job, w.contract.Shards-w.uncut.shards)
 	if w.job.Running() {
 		w.kind = d.kindOf(w.job)
 	}
@@ -111,7 +111,7 @@ func (d *Dispatcher) rerank(w *work) {
 // advanceTurn follows a change in a job's uncut shards.
 func (d *Dispatcher) advanceTurn(w *work) {
 	d.stir(w.heads)
-	cut := w.dealt - w.uncut.shards
+	cut := w.contract.Shards - w.uncut.shards
 	switch {
 	case w.uncut.shards == 0:
 		d.queue.leave(w.id)

@@ -26,7 +26,6 @@ type work struct {
 	// faultyEngines are as of when it began.
 	faultyEngines quorum.EngineSet
 
-	cellWork
 	uncut          uncut
 	began, lastCut float64
 	lostRun        float64 // the longest of its runs that gave way to another analyst
@@ -97,7 +96,7 @@ func (d *Dispatcher) needsRuns(j *ledger.Job) bool {
 
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
-	w, wanted := d.workByID[j.ID()], d.needsRuns(j) && d.hasPartIn(j)
+	w, wanted := d.workByID[j.ID()], d.needsRuns(j)
 	if !wanted && (j.Running() || j.Unsettled() > 0) && d.ledger.ReadsLostFiles(j) {
 		d.lackFiles[j.ID()] = true
 	}
@@ -158,7 +157,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	for _, c := range d.ledger.CatchesIn(j) {
 		d.followCatch(c) // the log does not say how far its search had come
 	}
-	for _, slip := range d.ledger.SlipsIn(j, d.cell) {
+	for _, slip := range d.ledger.SlipsIn(j) {
 		d.searchAfterSlip(w, slip)
 	}
 	if d.started {

@@ -66,8 +66,6 @@ type Member struct {
 	Model
 	// Paused members count for their class, but cannot be drawn.
 	Paused bool
-	// Discount is the part of its chance that it loses for a reason of the caller's.
-	Discount float64
 }
 
 // Odds are what a survey of a job's agents says of its draws: each one's weight,
@@ -216,9 +214,9 @@ func (o *Odds) TakeDominant(whole *Odds) {
 // Weight returns a member's chance in a draw, from 0 to 1.
 func (o *Odds) Weight(m Member, kind Kind) float64 {
 	if kind == ForFullQuorum {
-		return min(m.Capacity/o.fullCap, 1) * (1 - m.Discount)
+		return min(m.Capacity/o.fullCap, 1)
 	}
-	return min(m.Capacity/o.pairCap, 1) * (1 - m.Discount) * cmp.Or(o.pairs[kind].ownerWeights[m.Owner], 1)
+	return min(m.Capacity/o.pairCap, 1) * cmp.Or(o.pairs[kind].ownerWeights[m.Owner], 1)
 }
 
 // Price returns what one candidate costs, in a kind of draw for a pair with a first vote from a model.

@@ -27,8 +27,6 @@ type block struct {
 
 	Settled, Accepted, Screened, Inherited, OnTwo bool
 
-	ReferredTo, Referrals uint8
-
 	answerSpace [1]Answer
 	voteSpace   [quorum.Trusted]vote
 }
@@ -99,7 +97,7 @@ func blockFrom(r *schema.PageBlock) *block {
 	b := newBlock(reduce.Block{Start: r.Start, Level: uint8(r.Level)})
 	b.Closing, b.Winner, b.Settled, b.Accepted, b.Screened, b.Inherited = r.Closing, r.Winner, r.Settled, r.Accepted, r.Screened, r.Inherited
 	b.Archived, b.OnTwo, b.Checker = r.Archived, r.OnTwo, r.Checker
-	b.Trial, b.ReferredTo, b.Referrals = r.Trial, uint8(r.ReferredTo), uint8(r.Referrals)
+	b.Trial = r.Trial
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
@@ -122,7 +120,7 @@ func (b *block) fill(r *schema.PageBlock) {
 	*r = schema.PageBlock{
 		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Archived: b.Archived, Trial: b.Trial,
 		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited, OnTwo: b.OnTwo,
-		ReferredTo: uint32(b.ReferredTo), Referrals: uint32(b.Referrals), Checker: b.Checker,
+		Checker: b.Checker,
 	}
 	for i := range b.Answers {
 		a := &b.Answers[i]

@@ -55,7 +55,7 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 
 // complete reports whether every block has its votes, its sources' too, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && !j.recounting() && !j.isHeld() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
+	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
 		j.SourceInDoubt() == nil && j.UnsealedSource() == nil
 }
 
@@ -132,7 +132,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	if !j.Open() {
 		book.building = unlist(book.building, j)
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
-		j.record.ReferredPages, j.record.Holds, j.record.Slips = nil, nil, nil
+		j.record.Slips = nil
 		book.dropValues(j)
 	} else {
 		book.endedOpen = enlist(book.endedOpen, j)

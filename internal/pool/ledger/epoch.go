@@ -43,9 +43,8 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 	if err := l.useSecret(secret); err != nil {
 		return err
 	}
-	l.pool.Secret, l.pool.Halted, l.pool.Cells, l.pool.Bucket = secret, "", nil, ""
+	l.pool.Secret, l.pool.Halted, l.pool.Bucket = secret, "", ""
 	l.noteChoice(fork)
-	l.dealAnew() // every place followed from the old secret
 	if !forks {
 		l.pool.Epoch = l.datedEpoch()
 		return nil

@@ -55,8 +55,6 @@ type Outcome struct {
 	Changed []*Job
 	// Reviewed lists the blocks that were counted again, and so may need more votes or none.
 	Reviewed []BlockRef
-	// Referred lists those of them that are not at their first home, or have just been settled elsewhere.
-	Referred []BlockRef
 	// Caught lists the verdicts that were given.
 	Caught []Catch
 	// Slipped lists the wrong votes in running jobs that passed for slips. No worker keeps their verdicts.
@@ -192,10 +190,7 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) (out
 func (l *Ledger) apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
-	err := l.admitSender(command.Sender)
-	if err == nil {
-		err = l.carryOutOnce(command)
-	}
+	err := l.carryOutOnce(command)
 	l.finishReviews()
 	if l.newDispute {
 		l.newDispute = false
@@ -255,7 +250,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.goOnWarningSeals()
 	case *schema.Command_KeeperFault:
 		l.noteKeeperFault(op.KeeperFault)
-	case *schema.Command_Note, *schema.Command_Compare, *schema.Command_AskForPages:
+	case *schema.Command_Note, *schema.Command_Compare:
 	default:
 		// A ban that was lost must be repeated before the halt ends, or its machine gets in between the two.
 		bans := l.RulesVersion() >= 4 && (command.GetBan().GetBanned() || command.GetKeyBan().GetBanned())
@@ -287,12 +282,13 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Lose:
 		return l.withJob(op.Lose.Job, func(j *Job) error { return l.lose(j, op.Lose) })
 	case *schema.Command_ObjectFloor:
-		l.raiseFloor(command.Sender, op.ObjectFloor)
+		l.pool.ObjectFloor = max(l.pool.ObjectFloor, op.ObjectFloor)
 		return nil
-	case *schema.Command_SetCells:
-		return l.setCells(op.SetCells)
-	case *schema.Command_Refer, *schema.Command_Widen, *schema.Command_Searched, *schema.Command_DecideRoom:
-		return l.carryOutForCell(command)
+	case *schema.Command_Searched:
+		return l.withJob(op.Searched.Job, func(j *Job) error {
+			l.forgetSlips(j, op.Searched.Through)
+			return nil
+		})
 	case *schema.Command_Finish:
 		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finishOrMend(j, op.Finish) })
 	case *schema.Command_Fail:

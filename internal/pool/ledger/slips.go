@@ -13,7 +13,6 @@ func (book *voteBook) listSlip(j *Job, w *Worker, span reduce.Block) {
 	slip := &schema.Slip{Worker: uint32(w.id), Verdict: &schema.Verdict{Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time}}
 	book.saveJob(j)
 	j.record.Slips = append(j.record.Slips, slip)
-	book.hold(j, book.CellOf(w))
 	book.outcome.Slipped = append(book.outcome.Slipped, book.catchOf(j, slip))
 }
 
@@ -21,22 +20,18 @@ func (book *workerBook) catchOf(j *Job, slip *schema.Slip) Catch {
 	return Catch{book.Worker(WorkerID(slip.Worker)), BlockRef{j, spanOfVerdict(slip.Verdict)}, slip.Verdict}
 }
 
-// SlipsIn returns those of a cell's workers in a job whose fault searches may not be over, oldest first.
-func (book *workerBook) SlipsIn(j *Job, cell int) (slips []Catch) {
+// SlipsIn returns those of a job whose fault searches may not be over, oldest first.
+func (book *workerBook) SlipsIn(j *Job) (slips []Catch) {
 	for _, slip := range j.record.Slips {
-		if c := book.catchOf(j, slip); book.CellOf(c.Worker) == cell {
-			slips = append(slips, c)
-		}
+		slips = append(slips, book.catchOf(j, slip))
 	}
 	return slips
 }
 
-func (book *workerBook) forgetSlips(j *Job, cell int, searchedThrough uint64) {
+func (book *workerBook) forgetSlips(j *Job, searchedThrough uint64) {
 	if len(j.record.Slips) == 0 {
 		return
 	}
 	book.saveJob(j)
-	j.record.Slips = slices.DeleteFunc(j.record.Slips, func(slip *schema.Slip) bool {
-		return slip.Verdict.Index <= searchedThrough && book.CellOf(book.Worker(WorkerID(slip.Worker))) == cell
-	})
+	j.record.Slips = slices.DeleteFunc(j.record.Slips, func(slip *schema.Slip) bool { return slip.Verdict.Index <= searchedThrough })
 }

@@ -145,7 +145,7 @@ func (book *jobBook) CheckNoneRestsOn(j *Job) error {
 // may have agreed on one of its blocks, and so it gives up its risk budget: every block then needs three votes.
 func (l *Ledger) losesSearch(stopped *Job, searchedThrough uint64) bool {
 	return l.RulesVersion() >= 3 && slices.ContainsFunc(l.CatchesIn(stopped), func(c Catch) bool {
-		return (c.Verdict.Index > searchedThrough || stopped.isHeld()) && c.Worker.ConfirmedShards() > 0
+		return c.Verdict.Index > searchedThrough && c.Worker.ConfirmedShards() > 0
 	})
 }
 
@@ -160,7 +160,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
-	r.AcceptedBefore, r.ReferredPages = 0, nil
+	r.AcceptedBefore = 0
 	r.InheritedShards = 0 // it takes those blocks over with the others
 	r.CrateBytes, r.CratedShards = 0, 0
 	for _, recount := range r.Recounts {

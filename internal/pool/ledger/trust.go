@@ -118,7 +118,6 @@ func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block, e quorum.Eng
 	book.chargeOwner(w)
 	book.saveWorker(w)
 	book.reviewVotesOf(w)
-	book.hold(j, book.CellOf(w))
 	book.outcome.Caught = append(book.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
 }
 

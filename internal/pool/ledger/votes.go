@@ -171,7 +171,6 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		SmallPool: v.SmallPool, Engine: quorum.Engine(v.Engine), Owners: uint8(v.Owners),
 	}
 	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
-	b.Referrals = 0
 	book.noteVote(p, added)
 	j.noteEngine(v)
 	j.listIfFirst(b, added)
@@ -213,7 +212,6 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 	t := book.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled
-	book.followReferral(j, b)
 	book.dropStaleWaiver(j, b)
 	if t.decided && b.Winner != b.Votes[t.First].Answer+1 {
 		book.changeWinner(p, b, b.Votes[t.First].Answer)

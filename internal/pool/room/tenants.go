@@ -47,7 +47,7 @@ const (
 type Report struct {
 	// Stored is the size of its values, and OnDisks that of those which are in no bucket.
 	Stored, OnDisks uint64
-	// It has written at least LeastRows bytes of rows, in Settled shards. That includes what an earlier leader, or another cell, has taken.
+	// It has written at least LeastRows bytes of rows, in Settled shards. That includes what an earlier leader has taken.
 	LeastRows, Settled uint64
 	// Rest is what a job of small values will yet store if it merges none. It is infinite for any other.
 	Rest   float64

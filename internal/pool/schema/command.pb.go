@@ -34,8 +34,6 @@ type Command struct {
 	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
 	// With a new epoch. A restored pool logs it under any version of the rules, since a coordinator that does not know it must stop.
 	Fork *Fork `protobuf:"bytes,200,opt,name=fork,proto3" json:"fork,omitempty"`
-	// The cell that proposed it, once the pool has a table of cells.
-	Sender *Sender `protobuf:"bytes,320,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Votes
@@ -51,12 +49,7 @@ type Command struct {
 	//	*Command_AddBatch
 	//	*Command_AddCrate
 	//	*Command_LoseCrates
-	//	*Command_SetCells
-	//	*Command_Refer
-	//	*Command_Widen
 	//	*Command_Searched
-	//	*Command_AskForPages
-	//	*Command_DecideRoom
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -165,13 +158,6 @@ func (x *Command) GetShownEpoch() uint64 {
 func (x *Command) GetFork() *Fork {
 	if x != nil {
 		return x.Fork
-	}
-	return nil
-}
-
-func (x *Command) GetSender() *Sender {
-	if x != nil {
-		return x.Sender
 	}
 	return nil
 }
@@ -300,55 +286,10 @@ func (x *Command) GetLoseCrates() *LoseCrates {
 	return nil
 }
 
-func (x *Command) GetSetCells() *Cells {
-	if x != nil {
-		if x, ok := x.Op.(*Command_SetCells); ok {
-			return x.SetCells
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRefer() *Referral {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Refer); ok {
-			return x.Refer
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetWiden() *Widening {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Widen); ok {
-			return x.Widen
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetSearched() *Searched {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Searched); ok {
 			return x.Searched
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetAskForPages() uint64 {
-	if x != nil {
-		if x, ok := x.Op.(*Command_AskForPages); ok {
-			return x.AskForPages
-		}
-	}
-	return 0
-}
-
-func (x *Command) GetDecideRoom() *RoomDecision {
-	if x != nil {
-		if x, ok := x.Op.(*Command_DecideRoom); ok {
-			return x.DecideRoom
 		}
 	}
 	return nil
@@ -791,29 +732,8 @@ type Command_LoseCrates struct {
 	LoseCrates *LoseCrates `protobuf:"bytes,361,opt,name=lose_crates,json=loseCrates,proto3,oneof"`
 }
 
-type Command_SetCells struct {
-	SetCells *Cells `protobuf:"bytes,321,opt,name=set_cells,json=setCells,proto3,oneof"`
-}
-
-type Command_Refer struct {
-	Refer *Referral `protobuf:"bytes,322,opt,name=refer,proto3,oneof"`
-}
-
-type Command_Widen struct {
-	Widen *Widening `protobuf:"bytes,323,opt,name=widen,proto3,oneof"`
-}
-
 type Command_Searched struct {
 	Searched *Searched `protobuf:"bytes,324,opt,name=searched,proto3,oneof"`
-}
-
-type Command_AskForPages struct {
-	// Carries a job of which the sender has nothing left to cut.
-	AskForPages uint64 `protobuf:"fixed64,325,opt,name=ask_for_pages,json=askForPages,proto3,oneof"`
-}
-
-type Command_DecideRoom struct {
-	DecideRoom *RoomDecision `protobuf:"bytes,326,opt,name=decide_room,json=decideRoom,proto3,oneof"`
 }
 
 type Command_Chunk struct {
@@ -1033,17 +953,7 @@ func (*Command_AddCrate) isCommand_Op() {}
 
 func (*Command_LoseCrates) isCommand_Op() {}
 
-func (*Command_SetCells) isCommand_Op() {}
-
-func (*Command_Refer) isCommand_Op() {}
-
-func (*Command_Widen) isCommand_Op() {}
-
 func (*Command_Searched) isCommand_Op() {}
-
-func (*Command_AskForPages) isCommand_Op() {}
-
-func (*Command_DecideRoom) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -1193,278 +1103,7 @@ func (x *Origin) GetRefused() bool {
 	return false
 }
 
-type Sender struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	// As in the cell's row of the table.
-	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// Counts the commands of a named holder from 1.
-	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sender) Reset() {
-	*x = Sender{}
-	mi := &file_command_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sender) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sender) ProtoMessage() {}
-
-func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
-func (*Sender) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Sender) GetCell() uint32 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *Sender) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *Sender) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-// Gives another cell some of the sender's work.
-type Referral struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Pages         []uint32               `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
-	Blocks        []*Span                `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Referral) Reset() {
-	*x = Referral{}
-	mi := &file_command_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Referral) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Referral) ProtoMessage() {}
-
-func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
-func (*Referral) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Referral) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Referral) GetTo() uint32 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *Referral) GetPages() []uint32 {
-	if x != nil {
-		return x.Pages
-	}
-	return nil
-}
-
-func (x *Referral) GetBlocks() []*Span {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_command_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Span) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Span) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
-// Has the other cells look for machines that share a caught worker's bug.
-type Widening struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	// The worker, and the log index of its verdict.
-	Worker  uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	Verdict uint64 `protobuf:"varint,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	// The smallest range that is known to show the bug, and the wrong answer on it.
-	Span *Span  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	Lie  []byte `protobuf:"bytes,5,opt,name=lie,proto3" json:"lie,omitempty"`
-	// Another machine has given that answer, so all are to be asked.
-	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Widening) Reset() {
-	*x = Widening{}
-	mi := &file_command_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Widening) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Widening) ProtoMessage() {}
-
-func (x *Widening) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Widening.ProtoReflect.Descriptor instead.
-func (*Widening) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Widening) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Widening) GetWorker() uint32 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
-}
-
-func (x *Widening) GetVerdict() uint64 {
-	if x != nil {
-		return x.Verdict
-	}
-	return 0
-}
-
-func (x *Widening) GetSpan() *Span {
-	if x != nil {
-		return x.Span
-	}
-	return nil
-}
-
-func (x *Widening) GetLie() []byte {
-	if x != nil {
-		return x.Lie
-	}
-	return nil
-}
-
-func (x *Widening) GetRepeated() bool {
-	if x != nil {
-		return x.Repeated
-	}
-	return false
-}
-
-// Says that the sender's fault searches can void no more votes, for all that had happened by a log index.
+// Says that the leader's fault searches can void no more votes, for all that had happened by a log index.
 type Searched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1475,7 +1114,7 @@ type Searched struct {
 
 func (x *Searched) Reset() {
 	*x = Searched{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1126,7 @@ func (x *Searched) String() string {
 func (*Searched) ProtoMessage() {}
 
 func (x *Searched) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1139,7 @@ func (x *Searched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Searched.ProtoReflect.Descriptor instead.
 func (*Searched) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Searched) GetJob() uint64 {
@@ -1517,224 +1156,6 @@ func (x *Searched) GetThrough() uint64 {
 	return 0
 }
 
-// Sets a job's waits_for_room.
-type RoomDecision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Waits         bool                   `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RoomDecision) Reset() {
-	*x = RoomDecision{}
-	mi := &file_command_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RoomDecision) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RoomDecision) ProtoMessage() {}
-
-func (x *RoomDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RoomDecision.ProtoReflect.Descriptor instead.
-func (*RoomDecision) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RoomDecision) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *RoomDecision) GetWaits() bool {
-	if x != nil {
-		return x.Waits
-	}
-	return false
-}
-
-// What a coordinator tells the leader. It is not logged, and may be lost, repeated or overtaken.
-type Relay struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in a Cell.
-	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Run    uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	// How far it has applied the log, and how many gateways it has links to.
-	Epoch         uint64      `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Applied       uint64      `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Gateways      uint32      `protobuf:"varint,5,opt,name=gateways,proto3" json:"gateways,omitempty"`
-	Cells         []*CellNews `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Relay) Reset() {
-	*x = Relay{}
-	mi := &file_command_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Relay) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Relay) ProtoMessage() {}
-
-func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
-func (*Relay) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Relay) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-func (x *Relay) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *Relay) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Relay) GetApplied() uint64 {
-	if x != nil {
-		return x.Applied
-	}
-	return 0
-}
-
-func (x *Relay) GetGateways() uint32 {
-	if x != nil {
-		return x.Gateways
-	}
-	return 0
-}
-
-func (x *Relay) GetCells() []*CellNews {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
-type CellNews struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Since uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// The machines that are connected to it.
-	Machines uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
-	// Some of its commands for the log, encoded, and the number of the first.
-	Entries       [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	First         uint64   `protobuf:"varint,5,opt,name=first,proto3" json:"first,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CellNews) Reset() {
-	*x = CellNews{}
-	mi := &file_command_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CellNews) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CellNews) ProtoMessage() {}
-
-func (x *CellNews) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CellNews.ProtoReflect.Descriptor instead.
-func (*CellNews) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *CellNews) GetCell() uint32 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *CellNews) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *CellNews) GetMachines() uint32 {
-	if x != nil {
-		return x.Machines
-	}
-	return 0
-}
-
-func (x *CellNews) GetEntries() [][]byte {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *CellNews) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Votes []*Vote                `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
@@ -1747,7 +1168,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1180,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1193,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -1807,7 +1228,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1240,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1253,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Absence) GetWorker() uint32 {
@@ -1865,11 +1286,6 @@ type Vote struct {
 	Value *Tail `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
 	// How long it took, by the leader's clock. Zero if unknown.
 	Seconds float32 `protobuf:"fixed32,9,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	// For a first vote whose block goes home to another cell: one more than that cell, the
-	// seconds that it would take at speed 1, and its longest shard's part of those. Only that cell reads them.
-	Home         uint32  `protobuf:"varint,320,opt,name=home,proto3" json:"home,omitempty"`
-	Work         float32 `protobuf:"fixed32,321,opt,name=work,proto3" json:"work,omitempty"`
-	LongestShare float32 `protobuf:"fixed32,322,opt,name=longest_share,json=longestShare,proto3" json:"longest_share,omitempty"`
 	// The leader was waiting for this answer, so it is not a repeat.
 	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Counts as a run and no more: it is a step of a fault search.
@@ -1911,7 +1327,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1339,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1352,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1998,27 +1414,6 @@ func (x *Vote) GetValue() *Tail {
 func (x *Vote) GetSeconds() float32 {
 	if x != nil {
 		return x.Seconds
-	}
-	return 0
-}
-
-func (x *Vote) GetHome() uint32 {
-	if x != nil {
-		return x.Home
-	}
-	return 0
-}
-
-func (x *Vote) GetWork() float32 {
-	if x != nil {
-		return x.Work
-	}
-	return 0
-}
-
-func (x *Vote) GetLongestShare() float32 {
-	if x != nil {
-		return x.LongestShare
 	}
 	return 0
 }
@@ -2166,7 +1561,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +1573,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +1586,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -2223,7 +1618,7 @@ type AddCrate struct {
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +1630,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +1643,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -2295,7 +1690,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +1702,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +1715,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -2362,7 +1757,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +1769,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +1782,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2416,7 +1811,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +1823,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +1836,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2483,7 +1878,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +1890,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +1903,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2539,7 +1934,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +1946,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +1959,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2613,7 +2008,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2020,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2033,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2668,7 +2063,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2075,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2088,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2729,7 +2124,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2136,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2149,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2788,7 +2183,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2195,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2208,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2847,7 +2242,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2254,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2267,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2928,7 +2323,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2335,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +2348,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2981,7 +2376,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +2388,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +2401,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -3044,7 +2439,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +2451,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +2464,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -3112,7 +2507,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +2519,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +2532,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -3170,7 +2565,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +2577,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +2590,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -3245,7 +2640,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +2652,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +2665,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -3340,7 +2735,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +2747,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +2760,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -3414,7 +2809,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +2821,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +2834,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3475,7 +2870,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +2882,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +2895,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3537,7 +2932,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +2944,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +2957,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3597,7 +2992,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3004,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3017,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3649,7 +3044,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3056,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3069,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3710,7 +3105,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3117,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3130,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3806,7 +3201,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3213,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3226,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3901,7 +3296,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +3308,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +3321,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -4014,7 +3409,7 @@ type Upheld struct {
 
 func (x *Upheld) Reset() {
 	*x = Upheld{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +3421,7 @@ func (x *Upheld) String() string {
 func (*Upheld) ProtoMessage() {}
 
 func (x *Upheld) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +3434,7 @@ func (x *Upheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upheld.ProtoReflect.Descriptor instead.
 func (*Upheld) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Upheld) GetSpan() uint64 {
@@ -4084,7 +3479,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +3491,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +3504,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{41}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -4160,7 +3555,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +3567,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +3580,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{42}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -4223,7 +3618,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +3630,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +3643,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{43}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -4284,7 +3679,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[44]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +3691,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[44]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +3704,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{44}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -4346,7 +3741,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[45]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +3753,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[45]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +3766,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{45}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4392,15 +3787,14 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x95\x17\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xf1\x14\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
 	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12 \n" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
 	"shownEpoch\x12*\n" +
-	"\x04fork\x18\xc8\x01 \x01(\v2\x15.tidepool.schema.ForkR\x04fork\x120\n" +
-	"\x06sender\x18\xc0\x02 \x01(\v2\x17.tidepool.schema.SenderR\x06sender\x12.\n" +
+	"\x04fork\x18\xc8\x01 \x01(\v2\x15.tidepool.schema.ForkR\x04fork\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
@@ -4414,14 +3808,8 @@ const file_command_proto_rawDesc = "" +
 	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x129\n" +
 	"\tadd_crate\x18\xe8\x02 \x01(\v2\x19.tidepool.schema.AddCrateH\x00R\baddCrate\x12?\n" +
 	"\vlose_crates\x18\xe9\x02 \x01(\v2\x1b.tidepool.schema.LoseCratesH\x00R\n" +
-	"loseCrates\x126\n" +
-	"\tset_cells\x18\xc1\x02 \x01(\v2\x16.tidepool.schema.CellsH\x00R\bsetCells\x122\n" +
-	"\x05refer\x18\xc2\x02 \x01(\v2\x19.tidepool.schema.ReferralH\x00R\x05refer\x122\n" +
-	"\x05widen\x18\xc3\x02 \x01(\v2\x19.tidepool.schema.WideningH\x00R\x05widen\x128\n" +
-	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12%\n" +
-	"\rask_for_pages\x18\xc5\x02 \x01(\x06H\x00R\vaskForPages\x12A\n" +
-	"\vdecide_room\x18\xc6\x02 \x01(\v2\x1d.tidepool.schema.RoomDecisionH\x00R\n" +
-	"decideRoom\x12.\n" +
+	"loseCrates\x128\n" +
+	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -4469,50 +3857,15 @@ const file_command_proto_rawDesc = "" +
 	"noteBucket\x12\x1e\n" +
 	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeys\x121\n" +
 	"\x05carry\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedH\x00R\x05carryB\x04\n" +
-	"\x02op\"[\n" +
+	"\x02opJ\x06\b\xc0\x02\x10\xc4\x02J\x06\b\xc5\x02\x10\xc6\x02J\x06\b\xc6\x02\x10\xc7\x02\"[\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"J\n" +
-	"\x06Sender\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"q\n" +
-	"\bReferral\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
-	"\x05pages\x18\x03 \x03(\rR\x05pages\x12-\n" +
-	"\x06blocks\x18\x04 \x03(\v2\x15.tidepool.schema.SpanR\x06blocks\"2\n" +
-	"\x04Span\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xa7\x01\n" +
-	"\bWidening\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
-	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
-	"\averdict\x18\x03 \x01(\x04R\averdict\x12)\n" +
-	"\x04span\x18\x04 \x01(\v2\x15.tidepool.schema.SpanR\x04span\x12\x10\n" +
-	"\x03lie\x18\x05 \x01(\fR\x03lie\x12\x1a\n" +
-	"\brepeated\x18\x06 \x01(\bR\brepeated\"6\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"6\n" +
 	"\bSearched\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"6\n" +
-	"\fRoomDecision\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05waits\x18\x02 \x01(\bR\x05waits\"\xae\x01\n" +
-	"\x05Relay\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1a\n" +
-	"\bgateways\x18\x05 \x01(\rR\bgateways\x12/\n" +
-	"\x05cells\x18\x06 \x03(\v2\x19.tidepool.schema.CellNewsR\x05cells\"\x80\x01\n" +
-	"\bCellNews\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1a\n" +
-	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x04R\x05first\"\x8a\x01\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x8a\x01\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
@@ -4520,7 +3873,7 @@ const file_command_proto_rawDesc = "" +
 	"\babsences\x18\xae\x03 \x03(\v2\x18.tidepool.schema.AbsenceR\babsences\";\n" +
 	"\aAbsence\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xe5\x06\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\x9d\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -4530,10 +3883,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x122\n" +
 	"\afailure\x18\a \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12+\n" +
 	"\x05value\x18\b \x01(\v2\x15.tidepool.schema.TailR\x05value\x12\x18\n" +
-	"\aseconds\x18\t \x01(\x02R\aseconds\x12\x13\n" +
-	"\x04home\x18\xc0\x02 \x01(\rR\x04home\x12\x13\n" +
-	"\x04work\x18\xc1\x02 \x01(\x02R\x04work\x12$\n" +
-	"\rlongest_share\x18\xc2\x02 \x01(\x02R\flongestShare\x12\x18\n" +
+	"\aseconds\x18\t \x01(\x02R\aseconds\x12\x18\n" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
 	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +
@@ -4557,7 +3907,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x184 \x01(\rR\x06lengthB\t\n" +
-	"\a_budget\"M\n" +
+	"\a_budgetJ\x06\b\xc0\x02\x10\xc3\x02\"M\n" +
 	"\bAddBatch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\x93\x01\n" +
@@ -4732,153 +4082,137 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
-	(*Sender)(nil),        // 2: tidepool.schema.Sender
-	(*Referral)(nil),      // 3: tidepool.schema.Referral
-	(*Span)(nil),          // 4: tidepool.schema.Span
-	(*Widening)(nil),      // 5: tidepool.schema.Widening
-	(*Searched)(nil),      // 6: tidepool.schema.Searched
-	(*RoomDecision)(nil),  // 7: tidepool.schema.RoomDecision
-	(*Relay)(nil),         // 8: tidepool.schema.Relay
-	(*CellNews)(nil),      // 9: tidepool.schema.CellNews
-	(*Votes)(nil),         // 10: tidepool.schema.Votes
-	(*Absence)(nil),       // 11: tidepool.schema.Absence
-	(*Vote)(nil),          // 12: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 13: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 14: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 15: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 16: tidepool.schema.Tail
-	(*Part)(nil),          // 17: tidepool.schema.Part
-	(*Folds)(nil),         // 18: tidepool.schema.Folds
-	(*Fold)(nil),          // 19: tidepool.schema.Fold
-	(*Witness)(nil),       // 20: tidepool.schema.Witness
-	(*Merges)(nil),        // 21: tidepool.schema.Merges
-	(*Merge)(nil),         // 22: tidepool.schema.Merge
-	(*Lose)(nil),          // 23: tidepool.schema.Lose
-	(*Finish)(nil),        // 24: tidepool.schema.Finish
-	(*Fail)(nil),          // 25: tidepool.schema.Fail
-	(*Chunk)(nil),         // 26: tidepool.schema.Chunk
-	(*Submit)(nil),        // 27: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 28: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 29: tidepool.schema.StopSet
-	(*Configure)(nil),     // 30: tidepool.schema.Configure
-	(*Stop)(nil),          // 31: tidepool.schema.Stop
-	(*Enrol)(nil),         // 32: tidepool.schema.Enrol
-	(*Ban)(nil),           // 33: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 34: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 35: tidepool.schema.Leave
-	(*Vouch)(nil),         // 36: tidepool.schema.Vouch
-	(*Close)(nil),         // 37: tidepool.schema.Close
-	(*Recall)(nil),        // 38: tidepool.schema.Recall
-	(*Checked)(nil),       // 39: tidepool.schema.Checked
-	(*Upheld)(nil),        // 40: tidepool.schema.Upheld
-	(*Dissent)(nil),       // 41: tidepool.schema.Dissent
-	(*Found)(nil),         // 42: tidepool.schema.Found
-	(*Trim)(nil),          // 43: tidepool.schema.Trim
-	(*Rescue)(nil),        // 44: tidepool.schema.Rescue
-	(*Fork)(nil),          // 45: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 46: tidepool.schema.KeeperFault
-	(*Cells)(nil),         // 47: tidepool.schema.Cells
-	(*Blob)(nil),          // 48: tidepool.schema.Blob
-	(*Pack)(nil),          // 49: tidepool.schema.Pack
-	(*Account)(nil),       // 50: tidepool.schema.Account
-	(*Invitation)(nil),    // 51: tidepool.schema.Invitation
-	(*Carried)(nil),       // 52: tidepool.schema.Carried
-	(*Failure)(nil),       // 53: tidepool.schema.Failure
-	(*Object)(nil),        // 54: tidepool.schema.Object
-	(*Subtree)(nil),       // 55: tidepool.schema.Subtree
-	(*Result)(nil),        // 56: tidepool.schema.Result
-	(*Order)(nil),         // 57: tidepool.schema.Order
-	(*Settings)(nil),      // 58: tidepool.schema.Settings
-	(*Set)(nil),           // 59: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 60: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 61: tidepool.schema.CheckKind
+	(*Searched)(nil),      // 2: tidepool.schema.Searched
+	(*Votes)(nil),         // 3: tidepool.schema.Votes
+	(*Absence)(nil),       // 4: tidepool.schema.Absence
+	(*Vote)(nil),          // 5: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 6: tidepool.schema.AddBatch
+	(*AddCrate)(nil),      // 7: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 8: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 9: tidepool.schema.Tail
+	(*Part)(nil),          // 10: tidepool.schema.Part
+	(*Folds)(nil),         // 11: tidepool.schema.Folds
+	(*Fold)(nil),          // 12: tidepool.schema.Fold
+	(*Witness)(nil),       // 13: tidepool.schema.Witness
+	(*Merges)(nil),        // 14: tidepool.schema.Merges
+	(*Merge)(nil),         // 15: tidepool.schema.Merge
+	(*Lose)(nil),          // 16: tidepool.schema.Lose
+	(*Finish)(nil),        // 17: tidepool.schema.Finish
+	(*Fail)(nil),          // 18: tidepool.schema.Fail
+	(*Chunk)(nil),         // 19: tidepool.schema.Chunk
+	(*Submit)(nil),        // 20: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 21: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 22: tidepool.schema.StopSet
+	(*Configure)(nil),     // 23: tidepool.schema.Configure
+	(*Stop)(nil),          // 24: tidepool.schema.Stop
+	(*Enrol)(nil),         // 25: tidepool.schema.Enrol
+	(*Ban)(nil),           // 26: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 27: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 28: tidepool.schema.Leave
+	(*Vouch)(nil),         // 29: tidepool.schema.Vouch
+	(*Close)(nil),         // 30: tidepool.schema.Close
+	(*Recall)(nil),        // 31: tidepool.schema.Recall
+	(*Checked)(nil),       // 32: tidepool.schema.Checked
+	(*Upheld)(nil),        // 33: tidepool.schema.Upheld
+	(*Dissent)(nil),       // 34: tidepool.schema.Dissent
+	(*Found)(nil),         // 35: tidepool.schema.Found
+	(*Trim)(nil),          // 36: tidepool.schema.Trim
+	(*Rescue)(nil),        // 37: tidepool.schema.Rescue
+	(*Fork)(nil),          // 38: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 39: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 40: tidepool.schema.Blob
+	(*Pack)(nil),          // 41: tidepool.schema.Pack
+	(*Account)(nil),       // 42: tidepool.schema.Account
+	(*Invitation)(nil),    // 43: tidepool.schema.Invitation
+	(*Carried)(nil),       // 44: tidepool.schema.Carried
+	(*Failure)(nil),       // 45: tidepool.schema.Failure
+	(*Object)(nil),        // 46: tidepool.schema.Object
+	(*Subtree)(nil),       // 47: tidepool.schema.Subtree
+	(*Result)(nil),        // 48: tidepool.schema.Result
+	(*Order)(nil),         // 49: tidepool.schema.Order
+	(*Settings)(nil),      // 50: tidepool.schema.Settings
+	(*Set)(nil),           // 51: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 52: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 53: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	45, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
-	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
-	10, // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	17, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	18, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	24, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	25, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	37, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	21, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	23, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	46, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	13, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	14, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	15, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
-	47, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
-	3,  // 16: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
-	5,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
-	6,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	7,  // 19: tidepool.schema.Command.decide_room:type_name -> tidepool.schema.RoomDecision
-	26, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	48, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	49, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	43, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	44, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	27, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	30, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	31, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	28, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	29, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	32, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	50, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	51, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	33, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	34, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	36, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	35, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	42, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	38, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	39, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	52, // 40: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	4,  // 41: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
-	4,  // 42: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
-	9,  // 43: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	12, // 44: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	11, // 45: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	53, // 46: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	16, // 47: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	54, // 48: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	54, // 49: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	54, // 50: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	55, // 51: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	19, // 52: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	16, // 53: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	20, // 54: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	22, // 55: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	55, // 56: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	20, // 57: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	55, // 58: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	56, // 59: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	16, // 60: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	20, // 61: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	53, // 62: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	57, // 63: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	58, // 64: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	59, // 65: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	31, // 66: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	58, // 67: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	60, // 68: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	61, // 69: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	41, // 70: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	40, // 71: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	12, // 72: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	50, // 73: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	49, // 74: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	49, // 75: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	38, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	3,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	10, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	11, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	17, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	18, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	30, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	14, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	16, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	39, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	6,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	7,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	8,  // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	2,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
+	19, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	40, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	41, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	36, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	37, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	20, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	23, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	24, // 22: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	21, // 23: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	22, // 24: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	25, // 25: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	42, // 26: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	43, // 27: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	26, // 28: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	27, // 29: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	29, // 30: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	28, // 31: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	35, // 32: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	31, // 33: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	32, // 34: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	44, // 35: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	5,  // 36: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	4,  // 37: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	45, // 38: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	9,  // 39: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	46, // 40: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	46, // 41: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	46, // 42: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	47, // 43: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	12, // 44: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	9,  // 45: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	13, // 46: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	15, // 47: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	47, // 48: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	13, // 49: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	47, // 50: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	48, // 51: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	9,  // 52: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	13, // 53: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	45, // 54: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	49, // 55: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	50, // 56: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	51, // 57: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	24, // 58: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	50, // 59: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	52, // 60: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	53, // 61: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	34, // 62: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	33, // 63: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	5,  // 64: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	42, // 65: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	41, // 66: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	41, // 67: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4901,12 +4235,7 @@ func file_command_proto_init() {
 		(*Command_AddBatch)(nil),
 		(*Command_AddCrate)(nil),
 		(*Command_LoseCrates)(nil),
-		(*Command_SetCells)(nil),
-		(*Command_Refer)(nil),
-		(*Command_Widen)(nil),
 		(*Command_Searched)(nil),
-		(*Command_AskForPages)(nil),
-		(*Command_DecideRoom)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
@@ -4950,14 +4279,14 @@ func file_command_proto_init() {
 		(*Command_NoteKeys)(nil),
 		(*Command_Carry)(nil),
 	}
-	file_command_proto_msgTypes[12].OneofWrappers = []any{}
+	file_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

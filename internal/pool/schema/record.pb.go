@@ -349,8 +349,6 @@ type Pool struct {
 	ChecksOff bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
 	// The sum of the owners' trusted workers.
 	TrustedWorkers uint32 `protobuf:"varint,340,opt,name=trusted_workers,json=trustedWorkers,proto3" json:"trusted_workers,omitempty"`
-	// Without a table, the pool is one cell.
-	Cells *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The sealed jobs from this serial on have yet to hear of the newest engine fault. It is zero if none has.
 	NextToWarn uint64 `protobuf:"varint,420,opt,name=next_to_warn,json=nextToWarn,proto3" json:"next_to_warn,omitempty"`
 	// The workers that have objections, whether or not they are still vouched for.
@@ -634,13 +632,6 @@ func (x *Pool) GetTrustedWorkers() uint32 {
 	return 0
 }
 
-func (x *Pool) GetCells() *Cells {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
 func (x *Pool) GetNextToWarn() uint64 {
 	if x != nil {
 		return x.NextToWarn
@@ -653,175 +644,6 @@ func (x *Pool) GetObjectedTo() []uint32 {
 		return x.ObjectedTo
 	}
 	return nil
-}
-
-type Cells struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Cells []*Cell                `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
-	// The groups that are large enough to be spread over the cells.
-	SpreadGroups []string `protobuf:"bytes,2,rep,name=spread_groups,json=spreadGroups,proto3" json:"spread_groups,omitempty"`
-	// A job is dealt to the cells in stripes of at least 2^stripe_level shards.
-	StripeLevel uint32 `protobuf:"varint,3,opt,name=stripe_level,json=stripeLevel,proto3" json:"stripe_level,omitempty"`
-	// The log index from which workers, pages and homes have had their places.
-	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Cells) Reset() {
-	*x = Cells{}
-	mi := &file_record_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Cells) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Cells) ProtoMessage() {}
-
-func (x *Cells) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Cells.ProtoReflect.Descriptor instead.
-func (*Cells) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Cells) GetCells() []*Cell {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
-func (x *Cells) GetSpreadGroups() []string {
-	if x != nil {
-		return x.SpreadGroups
-	}
-	return nil
-}
-
-func (x *Cells) GetStripeLevel() uint32 {
-	if x != nil {
-		return x.StripeLevel
-	}
-	return 0
-}
-
-func (x *Cells) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-type Cell struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The coordinator that runs it. Empty is whichever leads.
-	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// A random number that the holder draws whenever it loads its ledger, so that it takes up no cell from before that.
-	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	// For a named holder, a hash of the coordinators' disks and votes when it got the cell.
-	Roster uint64 `protobuf:"fixed64,7,opt,name=roster,proto3" json:"roster,omitempty"`
-	// Its weight among the cells.
-	Machines uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
-	// The rest is the ledger's: the log index at which the holder got it, and its commands since.
-	Since    uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	Commands uint64 `protobuf:"varint,5,opt,name=commands,proto3" json:"commands,omitempty"`
-	// It puts no more objects with a lower stamp.
-	ObjectFloor   uint64 `protobuf:"varint,6,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Cell) Reset() {
-	*x = Cell{}
-	mi := &file_record_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Cell) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Cell) ProtoMessage() {}
-
-func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
-func (*Cell) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Cell) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-func (x *Cell) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *Cell) GetRoster() uint64 {
-	if x != nil {
-		return x.Roster
-	}
-	return 0
-}
-
-func (x *Cell) GetMachines() uint32 {
-	if x != nil {
-		return x.Machines
-	}
-	return 0
-}
-
-func (x *Cell) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *Cell) GetCommands() uint64 {
-	if x != nil {
-		return x.Commands
-	}
-	return 0
-}
-
-func (x *Cell) GetObjectFloor() uint64 {
-	if x != nil {
-		return x.ObjectFloor
-	}
-	return 0
 }
 
 // A server has got a value wrong, and others have overruled it.
@@ -838,7 +660,7 @@ type KeeperFault struct {
 
 func (x *KeeperFault) Reset() {
 	*x = KeeperFault{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +672,7 @@ func (x *KeeperFault) String() string {
 func (*KeeperFault) ProtoMessage() {}
 
 func (x *KeeperFault) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +685,7 @@ func (x *KeeperFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperFault.ProtoReflect.Descriptor instead.
 func (*KeeperFault) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *KeeperFault) GetKeeper() string {
@@ -910,7 +732,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +744,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +757,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EngineFault) GetEngine() uint32 {
@@ -996,7 +818,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +830,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +843,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Period) GetSince() uint64 {
@@ -1080,7 +902,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +914,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +927,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Account) GetName() string {
@@ -1176,7 +998,7 @@ type SealDates struct {
 
 func (x *SealDates) Reset() {
 	*x = SealDates{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1010,7 @@ func (x *SealDates) String() string {
 func (*SealDates) ProtoMessage() {}
 
 func (x *SealDates) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1023,7 @@ func (x *SealDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDates.ProtoReflect.Descriptor instead.
 func (*SealDates) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealDates) GetKey() string {
@@ -1238,7 +1060,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1072,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1085,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Carried) GetTokens() []*Account {
@@ -1291,7 +1113,7 @@ type BanStamp struct {
 
 func (x *BanStamp) Reset() {
 	*x = BanStamp{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1125,7 @@ func (x *BanStamp) String() string {
 func (*BanStamp) ProtoMessage() {}
 
 func (x *BanStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1138,7 @@ func (x *BanStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanStamp.ProtoReflect.Descriptor instead.
 func (*BanStamp) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BanStamp) GetPublicKey() []byte {
@@ -1348,7 +1170,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1182,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1195,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetKey() []byte {
@@ -1434,7 +1256,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1268,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1281,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1552,7 +1374,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1386,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1399,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetName() string {
@@ -1653,7 +1475,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1487,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1500,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Census) GetJobs() uint64 {
@@ -1766,7 +1588,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1600,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1613,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1981,7 +1803,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +1815,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +1828,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2043,7 +1865,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +1877,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +1890,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -2138,7 +1960,7 @@ type Slip struct {
 
 func (x *Slip) Reset() {
 	*x = Slip{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +1972,7 @@ func (x *Slip) String() string {
 func (*Slip) ProtoMessage() {}
 
 func (x *Slip) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +1985,7 @@ func (x *Slip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slip.ProtoReflect.Descriptor instead.
 func (*Slip) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slip) GetWorker() uint32 {
@@ -2203,7 +2025,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2037,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2050,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2306,7 +2128,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2140,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2153,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2388,7 +2210,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2222,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2235,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2451,7 +2273,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2285,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2298,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2519,7 +2341,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2353,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2366,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2579,7 +2401,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2413,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2426,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2656,7 +2478,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2490,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2503,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2723,7 +2545,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2557,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2570,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2822,7 +2644,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2656,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2669,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetId() uint64 {
@@ -3023,7 +2845,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +2857,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +2870,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -3112,7 +2934,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +2946,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +2959,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Set) GetId() uint64 {
@@ -3297,7 +3119,7 @@ type AddedReader struct {
 
 func (x *AddedReader) Reset() {
 	*x = AddedReader{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3131,7 @@ func (x *AddedReader) String() string {
 func (*AddedReader) ProtoMessage() {}
 
 func (x *AddedReader) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3144,7 @@ func (x *AddedReader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedReader.ProtoReflect.Descriptor instead.
 func (*AddedReader) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddedReader) GetAnalyst() string {
@@ -3349,7 +3171,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3183,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3196,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3411,7 +3233,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3245,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3258,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settings) GetName() string {
@@ -3506,7 +3328,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3340,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3353,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3657,12 +3479,6 @@ type Job struct {
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
 	RaisedAt uint64 `protobuf:"varint,221,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
-	// For each page of an open job, one more than the cell that it was referred to, or zero.
-	ReferredPages []byte `protobuf:"bytes,320,opt,name=referred_pages,json=referredPages,proto3" json:"referred_pages,omitempty"`
-	// For each cell, the log index of the last event that it must search after before the job may end. It is empty if all are zero.
-	Holds []uint64 `protobuf:"varint,321,rep,packed,name=holds,proto3" json:"holds,omitempty"`
-	// The first cell gives it no leases for lack of room, so the others must not.
-	WaitsForRoom bool `protobuf:"varint,322,opt,name=waits_for_room,json=waitsForRoom,proto3" json:"waits_for_room,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
 	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
 	// From version 5 on, the shards that an extension has from its base. Their blocks follow from this, so its pages need not be stored.
@@ -3678,7 +3494,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3506,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3519,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -4126,27 +3942,6 @@ func (x *Job) GetRaisedAt() uint64 {
 	return 0
 }
 
-func (x *Job) GetReferredPages() []byte {
-	if x != nil {
-		return x.ReferredPages
-	}
-	return nil
-}
-
-func (x *Job) GetHolds() []uint64 {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *Job) GetWaitsForRoom() bool {
-	if x != nil {
-		return x.WaitsForRoom
-	}
-	return false
-}
-
 func (x *Job) GetAcceptedBefore() uint64 {
 	if x != nil {
 		return x.AcceptedBefore
@@ -4194,7 +3989,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4001,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4014,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -4264,7 +4059,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4071,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4084,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4349,7 +4144,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4156,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4169,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4416,7 +4211,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4223,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4236,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4471,7 +4266,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4278,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4291,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4526,7 +4321,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4333,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4346,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4601,7 +4396,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4408,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4421,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4707,7 +4502,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4514,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4527,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4776,7 +4571,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +4583,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +4596,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4836,7 +4631,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4643,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4656,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4894,7 +4689,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +4701,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4919,7 +4714,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4965,11 +4760,8 @@ type PageBlock struct {
 	// Its quorum has only two backers. That is not changed after the seal.
 	OnTwo bool `protobuf:"varint,10,opt,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
 	// The worker whose check has given it a third vote, from version 6 on.
-	Checker uint32 `protobuf:"varint,430,opt,name=checker,proto3" json:"checker,omitempty"`
-	// One more than the cell that it was referred to, or zero, and how often it has been referred since its last vote.
-	ReferredTo uint32   `protobuf:"varint,320,opt,name=referred_to,json=referredTo,proto3" json:"referred_to,omitempty"`
-	Referrals  uint32   `protobuf:"varint,321,opt,name=referrals,proto3" json:"referrals,omitempty"`
-	Closing    *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
+	Checker uint32   `protobuf:"varint,430,opt,name=checker,proto3" json:"checker,omitempty"`
+	Closing *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Set if it was recalled. These settle nothing, but are judged, and the vouched ones weigh against a dispute.
 	Archived      *ArchivedVotes `protobuf:"bytes,150,opt,name=archived,proto3" json:"archived,omitempty"`
 	Trial         *Trial         `protobuf:"bytes,230,opt,name=trial,proto3" json:"trial,omitempty"`
@@ -4979,7 +4771,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +4783,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +4796,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -5084,20 +4876,6 @@ func (x *PageBlock) GetChecker() uint32 {
 	return 0
 }
 
-func (x *PageBlock) GetReferredTo() uint32 {
-	if x != nil {
-		return x.ReferredTo
-	}
-	return 0
-}
-
-func (x *PageBlock) GetReferrals() uint32 {
-	if x != nil {
-		return x.Referrals
-	}
-	return 0
-}
-
 func (x *PageBlock) GetClosing() *Closing {
 	if x != nil {
 		return x.Closing
@@ -5141,7 +4919,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +4931,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +4944,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -5240,7 +5018,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5030,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5043,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -5323,7 +5101,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5335,7 +5113,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5348,7 +5126,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5395,7 +5173,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5185,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5198,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{49}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5482,7 +5260,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5272,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5285,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{50}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5610,7 +5388,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[51]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5622,7 +5400,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[51]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5635,7 +5413,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{51}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5782,7 +5560,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[52]
+	mi := &file_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +5572,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[52]
+	mi := &file_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5807,7 +5585,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{52}
+	return file_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5835,7 +5613,8 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x88\v\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xe1\n" +
+	"\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5880,25 +5659,11 @@ const file_record_proto_rawDesc = "" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
 	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12(\n" +
-	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12-\n" +
-	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\x12!\n" +
+	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12!\n" +
 	"\fnext_to_warn\x18\xa4\x03 \x01(\x04R\n" +
 	"nextToWarn\x12 \n" +
 	"\vobjected_to\x18\xbc\x05 \x03(\rR\n" +
-	"objectedTo\"\x92\x01\n" +
-	"\x05Cells\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
-	"\rspread_groups\x18\x02 \x03(\tR\fspreadGroups\x12!\n" +
-	"\fstripe_level\x18\x03 \x01(\rR\vstripeLevel\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"\xb9\x01\n" +
-	"\x04Cell\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06roster\x18\a \x01(\x06R\x06roster\x12\x1a\n" +
-	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1a\n" +
-	"\bcommands\x18\x05 \x01(\x04R\bcommands\x12!\n" +
-	"\fobject_floor\x18\x06 \x01(\x04R\vobjectFloor\"c\n" +
+	"objectedToJ\x06\b\xc0\x02\x10\xc1\x02\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
@@ -6148,7 +5913,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xe8\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x8a\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6217,10 +5982,7 @@ const file_record_proto_rawDesc = "" +
 	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x12,\n" +
 	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
-	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
-	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
-	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12%\n" +
-	"\x0ewaits_for_room\x18\xc2\x02 \x01(\bR\fwaitsForRoom\x12(\n" +
+	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShards\x12\x19\n" +
 	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmed\x12!\n" +
@@ -6228,7 +5990,7 @@ const file_record_proto_rawDesc = "" +
 	"groupOfSet\x12\x1e\n" +
 	"\n" +
 	"former_set\x18\x92\x03 \x01(\x06R\tformerSetB\t\n" +
-	"\a_budget\"R\n" +
+	"\a_budgetJ\x06\b\xc0\x02\x10\xc3\x02\"R\n" +
 	"\fEngineSample\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\awindows\x18\x02 \x01(\x04R\awindows\x12\x14\n" +
@@ -6287,7 +6049,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\xba\x04\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\x89\x04\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -6300,13 +6062,10 @@ const file_record_proto_rawDesc = "" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x12\x15\n" +
 	"\x06on_two\x18\n" +
 	" \x01(\bR\x05onTwo\x12\x19\n" +
-	"\achecker\x18\xae\x03 \x01(\rR\achecker\x12 \n" +
-	"\vreferred_to\x18\xc0\x02 \x01(\rR\n" +
-	"referredTo\x12\x1d\n" +
-	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
+	"\achecker\x18\xae\x03 \x01(\rR\achecker\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x12;\n" +
 	"\barchived\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\barchived\x12-\n" +
-	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xe3\x02\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trialJ\x06\b\xc0\x02\x10\xc1\x02J\x06\b\xc1\x02\x10\xc2\x02\"\xe3\x02\n" +
 	"\x05Trial\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
 	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
@@ -6411,7 +6170,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6419,117 +6178,113 @@ var file_record_proto_goTypes = []any{
 	(SetKind)(0),            // 3: tidepool.schema.SetKind
 	(CheckKind)(0),          // 4: tidepool.schema.CheckKind
 	(*Pool)(nil),            // 5: tidepool.schema.Pool
-	(*Cells)(nil),           // 6: tidepool.schema.Cells
-	(*Cell)(nil),            // 7: tidepool.schema.Cell
-	(*KeeperFault)(nil),     // 8: tidepool.schema.KeeperFault
-	(*EngineFault)(nil),     // 9: tidepool.schema.EngineFault
-	(*Period)(nil),          // 10: tidepool.schema.Period
-	(*Account)(nil),         // 11: tidepool.schema.Account
-	(*SealDates)(nil),       // 12: tidepool.schema.SealDates
-	(*Carried)(nil),         // 13: tidepool.schema.Carried
-	(*BanStamp)(nil),        // 14: tidepool.schema.BanStamp
-	(*Request)(nil),         // 15: tidepool.schema.Request
-	(*Invitation)(nil),      // 16: tidepool.schema.Invitation
-	(*Owner)(nil),           // 17: tidepool.schema.Owner
-	(*Census)(nil),          // 18: tidepool.schema.Census
-	(*Worker)(nil),          // 19: tidepool.schema.Worker
-	(*Doubt)(nil),           // 20: tidepool.schema.Doubt
-	(*Verdict)(nil),         // 21: tidepool.schema.Verdict
-	(*Slip)(nil),            // 22: tidepool.schema.Slip
-	(*Blob)(nil),            // 23: tidepool.schema.Blob
-	(*Pack)(nil),            // 24: tidepool.schema.Pack
-	(*Extent)(nil),          // 25: tidepool.schema.Extent
-	(*Object)(nil),          // 26: tidepool.schema.Object
-	(*Batch)(nil),           // 27: tidepool.schema.Batch
-	(*Crate)(nil),           // 28: tidepool.schema.Crate
-	(*Subtree)(nil),         // 29: tidepool.schema.Subtree
-	(*Upload)(nil),          // 30: tidepool.schema.Upload
-	(*Order)(nil),           // 31: tidepool.schema.Order
-	(*Reading)(nil),         // 32: tidepool.schema.Reading
-	(*Set)(nil),             // 33: tidepool.schema.Set
-	(*AddedReader)(nil),     // 34: tidepool.schema.AddedReader
-	(*ReadersProgress)(nil), // 35: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 36: tidepool.schema.Settings
-	(*Columns)(nil),         // 37: tidepool.schema.Columns
-	(*Job)(nil),             // 38: tidepool.schema.Job
-	(*EngineSample)(nil),    // 39: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 40: tidepool.schema.Recount
-	(*Checks)(nil),          // 41: tidepool.schema.Checks
-	(*Lapse)(nil),           // 42: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 43: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 44: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 45: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 46: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 47: tidepool.schema.Result
-	(*Failure)(nil),         // 48: tidepool.schema.Failure
-	(*Page)(nil),            // 49: tidepool.schema.Page
-	(*PageBlock)(nil),       // 50: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 51: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 52: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 53: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 54: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 55: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 56: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 57: tidepool.schema.AuditEntry
+	(*KeeperFault)(nil),     // 6: tidepool.schema.KeeperFault
+	(*EngineFault)(nil),     // 7: tidepool.schema.EngineFault
+	(*Period)(nil),          // 8: tidepool.schema.Period
+	(*Account)(nil),         // 9: tidepool.schema.Account
+	(*SealDates)(nil),       // 10: tidepool.schema.SealDates
+	(*Carried)(nil),         // 11: tidepool.schema.Carried
+	(*BanStamp)(nil),        // 12: tidepool.schema.BanStamp
+	(*Request)(nil),         // 13: tidepool.schema.Request
+	(*Invitation)(nil),      // 14: tidepool.schema.Invitation
+	(*Owner)(nil),           // 15: tidepool.schema.Owner
+	(*Census)(nil),          // 16: tidepool.schema.Census
+	(*Worker)(nil),          // 17: tidepool.schema.Worker
+	(*Doubt)(nil),           // 18: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 19: tidepool.schema.Verdict
+	(*Slip)(nil),            // 20: tidepool.schema.Slip
+	(*Blob)(nil),            // 21: tidepool.schema.Blob
+	(*Pack)(nil),            // 22: tidepool.schema.Pack
+	(*Extent)(nil),          // 23: tidepool.schema.Extent
+	(*Object)(nil),          // 24: tidepool.schema.Object
+	(*Batch)(nil),           // 25: tidepool.schema.Batch
+	(*Crate)(nil),           // 26: tidepool.schema.Crate
+	(*Subtree)(nil),         // 27: tidepool.schema.Subtree
+	(*Upload)(nil),          // 28: tidepool.schema.Upload
+	(*Order)(nil),           // 29: tidepool.schema.Order
+	(*Reading)(nil),         // 30: tidepool.schema.Reading
+	(*Set)(nil),             // 31: tidepool.schema.Set
+	(*AddedReader)(nil),     // 32: tidepool.schema.AddedReader
+	(*ReadersProgress)(nil), // 33: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 34: tidepool.schema.Settings
+	(*Columns)(nil),         // 35: tidepool.schema.Columns
+	(*Job)(nil),             // 36: tidepool.schema.Job
+	(*EngineSample)(nil),    // 37: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 38: tidepool.schema.Recount
+	(*Checks)(nil),          // 39: tidepool.schema.Checks
+	(*Lapse)(nil),           // 40: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 41: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 42: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 43: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 44: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 45: tidepool.schema.Result
+	(*Failure)(nil),         // 46: tidepool.schema.Failure
+	(*Page)(nil),            // 47: tidepool.schema.Page
+	(*PageBlock)(nil),       // 48: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 49: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 50: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 51: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 52: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 53: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 54: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 55: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
-	8,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	14, // 2: tidepool.schema.Pool.ban_stamps:type_name -> tidepool.schema.BanStamp
-	13, // 3: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
-	12, // 4: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
-	9,  // 5: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	6,  // 6: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
-	7,  // 7: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
-	0,  // 8: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	11, // 9: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
-	21, // 10: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	20, // 11: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	21, // 12: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	21, // 13: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
-	25, // 14: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	26, // 15: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	26, // 16: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	26, // 17: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	26, // 18: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 19: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	32, // 20: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 21: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	36, // 22: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 23: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	35, // 24: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	34, // 25: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
-	37, // 26: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	31, // 27: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	36, // 28: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 29: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	47, // 30: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	48, // 31: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	21, // 32: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	40, // 33: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	39, // 34: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	44, // 35: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	22, // 36: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	41, // 37: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 38: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	42, // 39: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	21, // 40: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	50, // 41: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	55, // 42: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	56, // 43: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	54, // 44: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	46, // 45: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	51, // 46: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	52, // 47: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	53, // 48: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	43, // 49: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	48, // 50: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	26, // 51: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	6,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
+	12, // 2: tidepool.schema.Pool.ban_stamps:type_name -> tidepool.schema.BanStamp
+	11, // 3: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
+	10, // 4: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
+	7,  // 5: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	0,  // 6: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	9,  // 7: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
+	19, // 8: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	18, // 9: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	19, // 10: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	19, // 11: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	23, // 12: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	24, // 13: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	24, // 14: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	24, // 15: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	24, // 16: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 17: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	30, // 18: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 19: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	34, // 20: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 21: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	33, // 22: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	32, // 23: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
+	35, // 24: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	29, // 25: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	34, // 26: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 27: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	45, // 28: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	46, // 29: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	19, // 30: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	38, // 31: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	37, // 32: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	42, // 33: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	20, // 34: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	39, // 35: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 36: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	40, // 37: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	19, // 38: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	48, // 39: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	53, // 40: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	54, // 41: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	52, // 42: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	44, // 43: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	49, // 44: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	50, // 45: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	51, // 46: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	41, // 47: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	46, // 48: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	24, // 49: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6537,15 +6292,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[33].OneofWrappers = []any{}
-	file_record_proto_msgTypes[43].OneofWrappers = []any{}
+	file_record_proto_msgTypes[31].OneofWrappers = []any{}
+	file_record_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   53,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,7 +39,7 @@ func (r *Referee) awayAtStart(w *ledger.Worker) uint32 {
 func (r *Referee) Absences() (absences []*schema.Absence) {
 	note := func(w *ledger.Worker) bool {
 		away := uint32(min(r.awayFor(w), forgottenAfter*day))
-		if away >= AbsencePeriod && away != w.AwaySeconds() && r.ledger.CellOf(w) == r.cell {
+		if away >= AbsencePeriod && away != w.AwaySeconds() {
 			r.awayBefore[w.ID()] = r.awayAtStart(w)
 			absences = append(absences, &schema.Absence{Worker: uint32(w.ID()), Seconds: away})
 		}

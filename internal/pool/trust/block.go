@@ -41,8 +41,6 @@ type Block struct {
 	closable     int
 	closeAgainAt float64
 	waived       bool
-	// referred says that another cell has had it, and may have drawn for it.
-	referred bool
 	// lacksThird says that a pair had settled it, in a job that has since been asked to seal.
 	lacksThird bool
 	// unproven says that the leading answer contradicts a seal, and has too few owners to dispute it.
@@ -72,8 +70,7 @@ func (j *Job) Open(b *Block, span reduce.Block) {
 // Recount takes over the ledger's count of the block, and returns it. It puts the voters in space, if they fit.
 func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count {
 	c := b.job.referee.ledger.Count(counted, space)
-	b.referred = counted.Referred()
-	if b.referred || b.firstIndex == 0 && c.FirstIndex != 0 && b.job.wasDrawnFor(counted, c.FirstIndex) {
+	if b.firstIndex == 0 && c.FirstIndex != 0 && b.job.wasDrawnFor(counted, c.FirstIndex) {
 		b.spent.LoseCount()
 	}
 	if c.FirstIndex != b.firstIndex || c.Contested() || c.Engine != b.engine {
@@ -101,7 +98,6 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 		if place == c.First {
 			b.firstOwner, b.soleBatch, b.leading = v.Worker.Owner(), b.job.referee.batchOf(v.Worker), v.Answer
 			b.firstBatch = b.soleBatch
-			b.job.referee.countWholeOwner(v.Worker)
 		} else if b.soleBatch != 0 && v.Agrees && b.voters[place].hasSpoken() && b.job.referee.batchOf(v.Worker) != b.soleBatch {
 			b.soleBatch = 0
 		}

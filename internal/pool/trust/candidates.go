@@ -130,7 +130,7 @@ func (d *Draw) Among() []*Machine {
 
 // Weight returns the chance that a sample which meets the machine goes on to consider it.
 func (d *Draw) Weight(m *Machine) float64 {
-	return d.block.job.survey.odds.Weight(d.block.job.memberOf(m), d.kind)
+	return d.block.job.survey.odds.Weight(m.asMember(), d.kind)
 }
 
 func (d *Draw) urn() draw.Urn[*Machine] {

@@ -44,7 +44,7 @@ func (j *Job) DrawChecker(b *ledger.OwedBlock, tried quorum.Engine, dissenters [
 	}
 	urn := draw.Urn[*Machine]{
 		Agents: j.roster.machines, Random: r.random,
-		Weight: func(m *Machine) float64 { return odds.Weight(j.memberOf(m), draw.ForFullQuorum) },
+		Weight: func(m *Machine) float64 { return odds.Weight(m.asMember(), draw.ForFullQuorum) },
 		Eligible: func(m *Machine) bool {
 			return j.Admits(m) && m.MayVote() && !m.Left() && (!onTrial || m.CanRun(tried)) && isOutsider(m) && able(m)
 		},

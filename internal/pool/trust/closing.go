@@ -48,7 +48,7 @@ func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m.id) && !gaveUp(m) }
 	rerun := b.needsRerun()
 	switch {
-	case (b.closable == 0 || b.waived) && !rerun || r.clock() < b.closeAgainAt, b.mayBeHeardElsewhere(unable):
+	case (b.closable == 0 || b.waived) && !rerun || r.clock() < b.closeAgainAt:
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
@@ -101,9 +101,9 @@ func (b *Block) hasUnheard(test func(*ledger.Worker) bool) bool {
 func (j *Job) remembersSome(wanted func(owner uint32) bool, test func(*ledger.Worker) bool) bool {
 	r := j.referee
 	passes := func(w *ledger.Worker) bool { return j.counts(w) && r.remembers(w) && test(w) }
-	if r.remembersAll() || r.isRecent(r.lastForgotten) || r.ledger.Spreads(j.job) {
+	if r.remembersAll() || r.isRecent(r.lastForgotten) {
 		mayRemember := func(id ledger.WorkerID) bool {
-			return r.remembersAll() || r.ledger.Cells() > 1 || r.machine(id) != nil || r.isRecent(r.forgotten[id])
+			return r.remembersAll() || r.machine(id) != nil || r.isRecent(r.forgotten[id])
 		}
 		return r.ledger.HasWorker(j.group, wanted, mayRemember, passes)
 	}
@@ -185,9 +185,7 @@ func (r *Referee) remembersAll() bool { return r.isRecent(r.startedAt) }
 
 func (r *Referee) isRecent(time float64) bool { return r.clock() < time+forgottenAfter*day }
 
-func (r *Referee) remembers(w *ledger.Worker) bool {
-	return r.awayFor(w) < forgottenAfter*day || r.ledger.CellOf(w) != r.cell
-}
+func (r *Referee) remembers(w *ledger.Worker) bool { return r.awayFor(w) < forgottenAfter*day }
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.
 func (j *Job) Absentees() string {

@@ -117,8 +117,6 @@ func (b *Block) closingOfTrial(unable func(*Machine) bool) *schema.Close {
 		request.Dismiss = true
 	case lacksArbiter: // the seal stays in doubt, until the operator vouches for a machine
 		return nil
-	case b.mayBeHeardElsewhere(unable):
-		return nil
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 		return nil
 	case b.SeeksRepeats() && j.odds().Owners < quorum.Full && !b.heardEveryWorker():

@@ -128,9 +128,6 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	if b := c.Block; b != nil && b.spent.Total() > int(v.Spent) && !r.ledger.Leads(b.counted(), v) {
 		v.Spent = uint32(b.spent.Total())
 	}
-	if r.dissentsAwayFromHome(job, v) {
-		v.Spent = math.MaxUint16
-	}
 
 	v.Class, v.Maker = m.model.Class, m.model.Maker
 	if job.Runs() == 0 {
@@ -140,19 +137,19 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 				c.Slots += m.slots
 			}
 		}
-		v.Budget = new(uint32(draw.Budget(job.Unsettled(), r.inPool(job, roster.Size()), r.inPool(job, c.Slots))))
+		v.Budget = new(uint32(draw.Budget(job.Unsettled(), roster.Size(), c.Slots)))
 	}
 	if job.Sealed() && r.ledger.RulesVersion() >= 5 {
-		v.Owners = uint32(min(r.inPool(job, r.ownersFor(job, c.Job)), math.MaxUint8))
+		v.Owners = uint32(min(r.ownersFor(job, c.Job), math.MaxUint8))
 	}
 	guardsSeal := job.Sealed() && job.Order().Vouched
 	if c.Job == nil {
-		v.ArbiterAtHand = len(r.arbiters) > 0 || guardsSeal && len(r.ledger.VouchedWorkers()) > 0 || r.expectsArbiterElsewhere(nil)
+		v.ArbiterAtHand = len(r.arbiters) > 0 || guardsSeal && len(r.ledger.VouchedWorkers()) > 0
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
 	v.SmallPool = c.Job.survey.small
-	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || r.expectsArbiterElsewhere(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
+	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other.id) && !c.GaveUp(other))
 	})
 }
@@ -183,6 +180,6 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	if left == 0 || j.PairShare() < LeastPairShare {
 		return 0
 	}
-	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), r.inPool(j.job, j.roster.Size()))
+	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), j.roster.Size())
 	return draw.Stake(left, min(j.pairingOf(m.owner, m.batch, m.model).price, budget), expected)
 }

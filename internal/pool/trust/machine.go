@@ -99,7 +99,6 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 		if _, wasMet := r.forgotten[m.id]; !wasMet {
 			r.owned[m.owner]++
 		}
-		r.countWholeOwner(w)
 	}
 	if !m.connected {
 		m.connected = true

@@ -9,10 +9,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A Referee holds what one cell knows of the fleet.
+// A Referee holds what one leader knows of the fleet.
 type Referee struct {
 	ledger *ledger.Ledger
-	cell   int
 	random *rand.Rand
 	clock  func() float64
 	// startedAt is when the leader began to give out work.
@@ -43,10 +42,10 @@ type Referee struct {
 	samples uint64
 }
 
-// New returns the referee of a cell that begins anew. random must be secret. clock gives seconds on any monotonic clock.
-func New(l *ledger.Ledger, cell int, random *rand.Rand, clock func() float64) *Referee {
+// New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
+func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
 	return &Referee{
-		ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{},
+		ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{},
 		surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}, awayBefore: map[ledger.WorkerID]uint32{},
 	}
 }

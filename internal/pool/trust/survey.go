@@ -88,7 +88,7 @@ func (j *Job) takeSurvey(machines []*Machine) survey {
 	for at := 0; met < len(machines) && len(members) < surveySample; met++ {
 		at = (at + step) % len(machines)
 		if j.countsForClass(machines[at]) {
-			members = append(members, j.memberOf(machines[at]))
+			members = append(members, machines[at].asMember())
 			s.engines.meet(machines[at])
 		}
 	}
