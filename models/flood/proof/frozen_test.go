@@ -145,6 +145,7 @@ func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 		2: frozenExports(t, 2).Get("maps.zip"),
 		3: frozenExports(t, 3).Get("coast.zip"),
 		4: frozenExports(t, 4).Get("pool.zip"), // which the release's own program made on a pool
+		5: frozenExports(t, 5).Get("pool.zip"), // likewise
 	} {
 		parts := exporttest.Unpack(t, export)
 		site := studyAndResultsOf(parts)

@@ -211,7 +211,7 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 		"contract of job":                       edited(manifestPart, `"years": 1000`, `"years": 2000`),
 		"figures in report.html":                edited("files/study.toml", "seed", "currency = 'EUR'\nseed"),
 		"raw files":                             edited("files/study.toml", `"curves.csv"`, "'"+filepath.Join(filepath.Dir(s.path), "curves.csv")+"'"),
-		manifestPart:                            edited(manifestPart, `"method": 5`, `"method": 6`),
+		manifestPart:                            edited(manifestPart, `"method": 6`, `"method": 7`),
 		"input depths of job baseline-years":    resigned(exporttest.Key, otherDepths),
 		"kernel of job baseline-years":          resigned(exporttest.Key, func(job *exporttest.Job) { job.Submitted = job.Admitted }),
 		"job baseline-years":                    resigned(nil, func(*exporttest.Job) {}),

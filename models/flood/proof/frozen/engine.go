@@ -45,7 +45,7 @@ func (m Method) compiled(wide bool) (sandbox.Trusted, error) {
 // On WebAssembly, Go gives function n the address 0x1000_0000 + n<<16, which a heap of over 256 MiB also has. Package reflect
 // keeps such addresses as pointers, and so a collection during a template can die of "a bad pointer in Go heap". The
 // collector ignores addresses that it never had, so the heap goes on after the last function's. A test moves it past 4 GiB.
-var heapStart uint64 = 0x3b00_0000
+var heapStart uint64 = 0x3d00_0000
 
 // run runs the method's program to its end, with two of our folders as its givenFolder and scratchFolder.
 func (m Method) run(ctx context.Context, given, scratch string, args []string, stdin io.Reader, stdout io.Writer) error {

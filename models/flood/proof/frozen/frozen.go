@@ -32,6 +32,7 @@ var Methods = []Method{
 	{2, "0.4.0", "a1628b112b282ccfb32ec3607609d324dfbc07b39e0f6a28500c5ce7e82df448", "9783640"},
 	{3, "0.5.0", "68b5a19cb2258fa042d5ced98f88e4e1d62b99fe633f188f20dfe1ee41c1c9dc", "1e91748"},
 	{4, "0.6.0", "4dcd517334c47a00d315cf625e84d7f4900b5c541be62601085f6662e5ce9a9a", "49182ae"},
+	{5, "0.7.0", "f1dd9be241ee6adf058af45307d20f043425a75e5864b70fa7ab651ad6ba2d3e", "d286855"},
 }
 
 // The folders that a program sees: one that it reads, and one that it may write.
