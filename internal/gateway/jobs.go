@@ -50,9 +50,9 @@ func (g *Gateway) announceJob(fresh *job) {
 		g.dropListing(j.files)
 		j.files = g.holdListing(j.message.Id, j.contract, fresh.message.CacheSecret)
 	}
-	if j.message.TimeoutMs != fresh.message.TimeoutMs {
+	if j.message.TimeoutMs != fresh.message.TimeoutMs || j.message.IsLong != fresh.message.IsLong {
 		for s, secret := range j.told {
-			news := &wire.Job{Id: j.message.Id, Contract: j.message.Contract, TimeoutMs: fresh.message.TimeoutMs, CacheSecret: secret}
+			news := &wire.Job{Id: j.message.Id, Contract: j.message.Contract, TimeoutMs: fresh.message.TimeoutMs, IsLong: fresh.message.IsLong, CacheSecret: secret}
 			s.send(&wire.ToAgent{Jobs: []*wire.Job{news}})
 		}
 	}
