@@ -27,6 +27,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Day(), "Measure a working day of 60 analysts, with sweeps, a leader's death and an evening"))
 	cmd.AddCommand(newBenchBasinCommand())
 	cmd.AddCommand(newBenchPrecisionCommand())
+	cmd.AddCommand(newBenchRestartsCommand())
 	cmd.AddCommand(newBenchSandboxCommand())
 	cmd.AddCommand(newBenchSoakCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))

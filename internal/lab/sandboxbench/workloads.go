@@ -47,6 +47,14 @@ func builtIn() (long, short []workload, err error) {
 	return long, []workload{sums(1, false), sums(kernels.MainRun, true), inC("loop", "100")}, err
 }
 
+// SolverJob returns a job whose shards each take so many steps of the solver, which is real work that a checkpoint must save.
+func SolverJob(steps int, shards uint64) (*jobfile.Job, error) {
+	return jobfile.New(jobfile.Spec{
+		Name: "solver", Kernel: workloadsKernel, Args: []string{"solver", fmt.Sprint(steps)}, Seed: "1", Shards: shards,
+		Outputs: []contract.Output{{Name: "result", Type: contract.F64, Length: 1, Reduce: contract.Sum}},
+	})
+}
+
 func fromJobFile(path string) (long, short []workload, err error) {
 	job, err := jobfile.Load(path)
 	if err != nil {
