@@ -1,6 +1,7 @@
 package jobfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,8 +24,8 @@ var likeAHeading = regexp.MustCompile(`^[\pL_\x{fffd}]([\pL\pM\pN_\x{fffd} ()%/.
 // withTable returns the spec with its table as an input, and the contract's account of that. Only the columns that
 // the job uses are in either. So no volunteer sees the others, and neither they nor the way the file was saved change a hash.
 func (s Spec) withTable() (Spec, *contract.Table, error) {
-	if s.Table == nil && len(s.TextColumns) > 0 {
-		return s, nil, errors.New("text_columns needs one")
+	if s.Table == nil && (len(s.TextColumns) > 0 || s.Cases > 0) {
+		return s, nil, errors.New("it is missing, but cases and text_columns need one")
 	} else if s.Table == nil {
 		return s, nil, nil
 	}
@@ -53,8 +54,8 @@ func (s Spec) withTable() (Spec, *contract.Table, error) {
 		}
 		return nil
 	})
-	if table.Rows = uint64(len(ends) - 1); err == nil && table.Rows == 0 {
-		err = errors.New("it has no rows below its header")
+	if table.Rows = uint64(len(ends) - 1); err == nil {
+		err = sheet.checkCount(table.Rows, s.Cases, cmp.Or(s.casesKey, "cases"))
 	}
 	encoded := make(contract.Encoder, 0, 8*len(ends)+len(rows))
 	for _, end := range ends {
@@ -87,11 +88,6 @@ func (s Spec) placeholders() (names []string, where map[string]string) {
 	return names, where
 }
 
-func (s Spec) openSheet() (*sheet, error) {
-	names, _ := s.placeholders()
-	return openSheet(s.Table, names)
-}
-
 // usedColumns returns the column of each name that the arguments and templates have in braces.
 func (s Spec) usedColumns(sheet *sheet) (map[string]*column, error) {
 	for _, name := range slices.Sorted(maps.Keys(s.Templates)) {
@@ -112,18 +108,18 @@ func (s Spec) usedColumns(sheet *sheet) (map[string]*column, error) {
 		case !utf8.ValidString(name) && sheet.mayBeMeant(name):
 			return nil, fmt.Errorf("%s has %q in braces, with letters of another encoding: save it as UTF-8", where[name], name)
 		case len(places) == 1:
-			used[name] = &column{heading: sheet.header[places[0]], place: places[0], anyText: slices.Contains(textPlaces, places[0]), knownNames: map[string]bool{}}
+			used[name] = &column{heading: sheet.Header[places[0]], place: places[0], isText: slices.Contains(textPlaces, places[0])}
 		case len(places) > 1:
 			return nil, fmt.Errorf("two of its columns are called %q", name)
 		case !utf8.ValidString(sheet.headingLike(name)):
 			return nil, fmt.Errorf("its heading %.40q has letters of another encoding: save the file as UTF-8", sheet.headingLike(name))
 		case sheet.mayBeMeant(name):
-			return nil, fmt.Errorf("%s has {%s}, but the table's first row names only %.40q. To keep that text as it is, write {{}%[2]s}",
-				where[name], escape(name), sheet.header[:min(len(sheet.header), 20)])
+			return nil, fmt.Errorf("%s has {%s}, but the table's header names only %.40q. To keep that text as it is, write {{}%[2]s}",
+				where[name], escape(name), sheet.Header[:min(len(sheet.Header), 20)])
 		}
 	}
 	if len(used) == 0 {
-		return nil, fmt.Errorf("it changes nothing: put a column's name in braces, such as {%s}, in args or in a template", escape(sheet.header[len(sheet.header)-1]))
+		return nil, fmt.Errorf("it changes nothing: put a column's name in braces, such as {%s}, in args or in a template", escape(sheet.Header[len(sheet.Header)-1]))
 	}
 	return used, nil
 }
@@ -136,7 +132,7 @@ func (s *sheet) mayBeMeant(name string) bool {
 // headingLike returns one that differs from a name only in case, spaces and what is not ASCII, or else "".
 func (s *sheet) headingLike(name string) string {
 	name = asciiPart(name)
-	for _, heading := range s.header {
+	for _, heading := range s.Header {
 		if name != "" && strings.EqualFold(asciiPart(heading), name) {
 			return heading
 		}

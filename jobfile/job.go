@@ -57,7 +57,9 @@ type Spec struct {
 	// in Templates, which are further inputs. Shards is then by default the number of rows.
 	Table     []byte
 	Templates map[string][]byte
-	// TextColumns names those of the table in which the model reads any text, even among numbers.
+	// Cases is the number of rows that the table must have below its header.
+	Cases uint64
+	// TextColumns names those of the table that the model reads as text. Every other cell that it gets must be a plain number.
 	TextColumns []string
 	// Fetch is needed for results that are named by their jobs.
 	Fetch Fetch
@@ -70,6 +72,9 @@ type Spec struct {
 	Outputs []contract.Output
 	// Columns names the columns of some outputs.
 	Columns map[string][]string
+
+	// casesKey is what a job file calls Cases, if its sweep has several tables.
+	casesKey string
 }
 
 // Job is all that is needed to run or submit a job.

@@ -64,6 +64,7 @@ type file struct {
 	path          string
 	kernelPath    string
 	tablePath     string
+	casesByTable  map[string]uint64
 	templatePaths map[string]string
 	sweep         []map[string]string
 	loadedFrom    []string
@@ -106,6 +107,9 @@ func (f *file) readTable() (err error) {
 	if f.Table, err = f.read(f.tablePath, maxTableBytes); err != nil {
 		return fmt.Errorf("table: %w", err)
 	}
+	if f.casesByTable != nil {
+		f.Cases, f.casesKey = f.casesByTable[f.tablePath], fmt.Sprintf("cases.%q", f.tablePath)
+	}
 	if len(f.sweep) == 0 {
 		return nil
 	}
@@ -125,7 +129,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "text_columns", "workdir", "shard_clocks", "sweep")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "cases", "text_columns", "workdir", "shard_clocks", "sweep")
 	top.require("kernel", "seed")
 	if f.tablePath = top.text("table"); f.tablePath == "" {
 		top.refuse("table", "the path of a CSV file")
@@ -152,10 +156,26 @@ func parseFile(text []byte, path string) (f file, err error) {
 	if values["shard_clocks"] != nil {
 		f.ShardClocks = new(top.flag("shard_clocks"))
 	}
+	f.readCases(top)
 	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
 	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), path)
 	f.path, f.kernelPath, f.sweep = path, top.text("kernel"), readSweep(top)
 	return f, err
+}
+
+// readCases takes one number, or one for the path of each table of a sweep.
+func (f *file) readCases(top table) {
+	_, isByTable := top.values["cases"].(map[string]any)
+	sweepsTables := top.values["sweep"] != nil && placeholder.MatchString(f.tablePath)
+	if !sweepsTables || top.values["cases"] != nil && !isByTable {
+		f.Cases = top.count("cases", contract.MaxShards)
+		return
+	}
+	f.casesByTable = map[string]uint64{}
+	counts := top.table("cases")
+	for _, path := range counts.keys() {
+		f.casesByTable[path] = counts.count(path, contract.MaxShards)
+	}
 }
 
 func decodeTOML(text []byte) (values map[string]any, err error) {

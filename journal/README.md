@@ -121,6 +121,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
 | | [reading-kept-files](reading-kept-files.md) | How does a shard prove one of two million files that another job kept? |
+| | [declared-tables](declared-tables.md) | How is a row of totals told from a case, and a unit from a name? |
 | | [tables-of-cases](tables-of-cases.md) | How does a shard get its own row of a long table? |
 | | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
 | | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |

@@ -67,7 +67,8 @@ func TestEachVariantIsTheJobThatItStandsFor(t *testing.T) {
 			}
 			write("rows-"+name+".csv", text)
 		}
-		files, err := jobfile.LoadSweep(write("sweep.toml", fmt.Sprintf(job, kernel, "{file}", "{column}", "sweep = { file = ['a', 'b', 'c'], column = ['rain', 'wind'] }")))
+		cases := fmt.Sprintf("cases = { 'rows-a.csv' = %d, 'rows-b.csv' = %d, 'rows-c.csv' = %d }\n", rows["a"], rows["b"], rows["c"])
+		files, err := jobfile.LoadSweep(write("sweep.toml", fmt.Sprintf(job, kernel, "{file}", "{column}", cases+"sweep = { file = ['a', 'b', 'c'], column = ['rain', 'wind'] }")))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -78,7 +79,7 @@ func TestEachVariantIsTheJobThatItStandsFor(t *testing.T) {
 		}
 		for i, v := range variants {
 			file := v.Parameters["file"]
-			single, err := jobfile.Load(write("job.toml", fmt.Sprintf(job, kernel, file, v.Parameters["column"], "")))
+			single, err := jobfile.Load(write("job.toml", fmt.Sprintf(job, kernel, file, v.Parameters["column"], fmt.Sprint("cases = ", rows[file]))))
 			if err != nil || single.Contract.Hash() != files[i].Contract.Hash() {
 				t.Fatalf("seed %d: %v has another contract than its own job: %v", seed, v.Parameters, err)
 			}

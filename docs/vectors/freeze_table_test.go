@@ -75,7 +75,8 @@ func tableExportVectors(t *testing.T, save func(name string, archive []byte, v e
 	run := func() exporttest.Job {
 		return runSpec(t, jobfile.Spec{
 			Kernel: must(os.ReadFile("kernel/echo.wasm")), Outputs: keepingContract(1, 1<<17).Outputs,
-			Table:     []byte("a,pluie ≈,long\n1,2,\n{pluie ≈},{{},\n,\"x\ny\",\nlast,row," + strings.Repeat("x", 65_000) + "\n"),
+			Table: []byte("a,pluie ≈,long\n1,2,\n{pluie ≈},{{},\n,\"x\ny\",\nlast,row," + strings.Repeat("x", 65_000) + "\n"),
+			Cases: 4, TextColumns: []string{"a", "pluie ≈", "long"},
 			Args:      []string{"{a}", "{a}{pluie ≈}-{a}", "{{a}} {{}a} {{{}} {} {a {1} }a{", "{long}"},
 			Inputs:    map[string][]byte{"plain": []byte("{a}")},
 			Templates: map[string][]byte{"empty": {}, "settings": []byte("\xff{a}\r\nrain = {pluie ≈}{")},

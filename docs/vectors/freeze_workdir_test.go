@@ -52,7 +52,7 @@ func workdirExportVectors(t *testing.T, save func(name string, archive []byte, v
 	}
 	spec := jobfile.Spec{
 		Kernel: must(os.ReadFile("kernel/rummage.wasm")), Outputs: plainContract(1, contract.I64, 1, contract.Concat).Outputs, Workdir: true,
-		Table: append([]byte("n\n"), bytes.Repeat([]byte("1\n22\n"), 16)...), Templates: map[string][]byte{"filled": []byte("n = {n}")},
+		Table: append([]byte("n\n"), bytes.Repeat([]byte("1\n22\n"), 16)...), Cases: 32, Templates: map[string][]byte{"filled": []byte("n = {n}")},
 		Inputs: map[string][]byte{"whole": []byte("sea salt")}, InputPaths: map[string]string{"tiles": filepath.Join(dir, "tiles")},
 		InputResults: map[string]jobfile.Result{"from": {Contract: source.Contract, Root: source.Open(t).Root, Output: "made", Files: dir}},
 	}

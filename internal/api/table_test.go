@@ -21,6 +21,7 @@ shards = 40
 workdir = true
 limits.scratch = "1MiB"
 table = "rows.csv"
+cases = 500_000
 args = ["{rain}"]
 inputs.salt = { template = "salt" }
 outputs.x = { type = "i64", length = 1, reduce = "sum" }`

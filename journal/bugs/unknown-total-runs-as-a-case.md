@@ -1,7 +1,5 @@
 # Unknown total runs as a case
 
-This bug is open.
-
 **Found by** a model, in trying an earlier fix.
 
 **How it shows.** A row of totals runs as a case if it adds up only two cases, or round numbers that are few or rise in steps, and its label is not a word for a total that Tidepool knows.
@@ -12,6 +10,8 @@ So does a first row `Total` or a last row `Average` whose figures are not the ot
 
 **What was tried.** A last row is now also refused if it is the exact sum of three or more numbers that are not round, such as 41.3, 92.7 and 50.2: the sum is at least 100 times their common divisor. `whole`, `entire` and `aggregate` now count as words for a total.
 
-**Why it is open.** `basin,180` below 40, 90 and 50 differs from `west,180` only in the meaning of a word. Any rule that refuses the first refuses that ordinary table too. A label alone is no proof either: a breach may be total, partial or none, a year dry, wet or average, and a tide mean or max.
+**Why no rule could find it.** `basin,180` below 40, 90 and 50 differs from `west,180` only in the meaning of a word. Any rule that refuses the first refuses that ordinary table too.
 
-**Test.** `TestKnownBug_unknown_total_runs_as_a_case`, in `jobfile`, is expected to fail.
+**Fix.** The job file [says how many cases there are](../declared-tables.md), and the rules are gone. It costs every job file with a table one more line.
+
+**Test.** `TestARowThatIsNoCaseIsRefused`, in `jobfile`.

@@ -2,8 +2,6 @@
 package table
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -14,15 +12,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/tidepool-compute/tidepool/internal/csvrow"
-)
-
-const (
-	separators = ",;\t|"
-	// headerSearchLines is far more than the title or the USGS's notes above a header.
-	headerSearchLines = 1000
-	// wrappedHeaderBytes may follow a header's first line, if its cells have line breaks.
-	wrappedHeaderBytes = 64 << 10
+	"github.com/tidepool-compute/tidepool/internal/csvtable"
 )
 
 // Table is a header and the rows below it. Column names are compared without
@@ -57,70 +47,34 @@ func OfFeatures(name string, header []string, rows [][]string, hasText map[int]b
 // header is the first line with any of the columns. Lines above it, empty rows and
 // comments are skipped. Errors start with name.
 func Parse(name string, text []byte, anyOf ...string) (*Table, error) {
-	t := &Table{name: name}
-	var above [][]byte
-	for line := range bytes.Lines(text) {
-		if len(bytes.TrimSpace(line)) > 0 && t.tryHeader(text[:min(len(text), len(line)+wrappedHeaderBytes)], anyOf) {
-			if err := t.readRows(text, len(above)); err != nil {
-				return t, err
-			}
-			return t, t.checkTitle(above)
-		}
-		if above = append(above, line); len(above) == headerSearchLines {
-			break
-		}
-		text = text[len(line):]
+	r, err := csvtable.Open(text, anyOf, plain)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	return nil, fmt.Errorf("%s: no header with a column %s", name, strings.Join(anyOf, " or "))
-}
-
-func (t *Table) reader(text []byte) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.FieldsPerRecord = t.separator, -1
-	r.TrimLeadingSpace = t.separator != '\t'
-	return r
-}
-
-// tryHeader tries the row with which text starts.
-func (t *Table) tryHeader(text []byte, anyOf []string) bool {
-	for _, t.separator = range separators {
-		r := t.reader(text)
-		t.header, _ = r.Read()
-		row := text[:r.InputOffset()]
-		if (bytes.ContainsRune(row, t.separator) || !bytes.ContainsAny(row, separators)) && slices.ContainsFunc(anyOf, t.Has) {
-			return true
-		}
+	t := &Table{name: name, separator: r.Separator, header: r.Header}
+	if !slices.ContainsFunc(anyOf, t.Has) {
+		return nil, fmt.Errorf("%s: no header with a column %s", name, strings.Join(anyOf, " or "))
 	}
-	return false
+	if err := t.readRows(r); err != nil {
+		return t, err
+	}
+	return t, t.checkTitle(r.Title)
 }
 
-func (t *Table) readRows(text []byte, skipped int) error {
-	r := t.reader(text)
+func (t *Table) readRows(r *csvtable.Reader) error {
 	for {
-		start := r.InputOffset()
-		row, err := r.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("%s row %d: %w", t.name, skipped+broken.StartLine, broken.Err)
-		}
-		line, _ := r.FieldPos(0)
-		if err := csvrow.CheckQuotes(row, text[start:r.InputOffset()], len(t.header), t.separator); err != nil && line > 1 {
-			return fmt.Errorf("%s row %d: %w", t.name, skipped+line, err)
-		}
-		for i := range row {
-			row[i] = strings.TrimSpace(row[i])
-		}
+		row, err := r.Next()
 		switch {
-		case line == 1:
-			t.header = row
-		case csvrow.IsBlank(row), slices.Equal(row, t.header), strings.HasPrefix(row[0], "#") && csvrow.IsBlank(row[1:]):
-		case len(row) > len(t.header) && !csvrow.IsBlank(row[len(t.header):]):
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("%s %w", t.name, err)
+		case slices.Equal(row, t.header), strings.HasPrefix(row[0], "#") && csvtable.IsBlank(row[1:]):
+		case len(row) > len(t.header) && !csvtable.IsBlank(row[len(t.header):]):
 			return fmt.Errorf("%s row %d: %d cells under a header of %d; put a cell that holds %q in quotes",
-				t.name, skipped+line, len(row), len(t.header), t.separator)
+				t.name, r.Line(), len(row), len(t.header), t.separator)
 		default:
-			t.rows, t.lines = append(t.rows, row), append(t.lines, skipped+line)
+			t.rows, t.lines = append(t.rows, row), append(t.lines, r.Line())
 		}
 	}
 }

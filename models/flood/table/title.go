@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidepool-compute/tidepool/internal/csvrow"
+	"github.com/tidepool-compute/tidepool/internal/csvtable"
 )
 
 // figure matches a number or a date.
@@ -18,8 +18,8 @@ func isFigure(cell string) bool { return figure.MatchString(undecorated(strings.
 func (t *Table) checkTitle(lines [][]byte) error {
 	const compared = 20 // rows, since an id or an address may start with a digit in only some
 	for i, line := range slices.Backward(lines) {
-		cells, _ := t.reader(line).Read() // a title need not be sound
-		if csvrow.IsBlank(cells) {
+		cells := csvtable.FirstRow(line, t.separator)
+		if csvtable.IsBlank(cells) {
 			break
 		}
 		if i > 0 && t.namesEveryColumn(lines[i-1]) { // the title has a small table of its own
@@ -33,7 +33,7 @@ func (t *Table) checkTitle(lines [][]byte) error {
 }
 
 func (t *Table) namesEveryColumn(line []byte) bool {
-	cells, _ := t.reader(line).Read()
+	cells := csvtable.FirstRow(line, t.separator)
 	return len(cells) >= len(t.header) && !slices.Contains(cells, "") && !slices.ContainsFunc(cells, isFigure)
 }
 

@@ -1,4 +1,4 @@
-package csvrow
+package csvtable
 
 import (
 	"encoding/csv"
@@ -12,7 +12,7 @@ func read(text string, columns int) (rows [][]string, refused bool) {
 	reader.FieldsPerRecord, reader.TrimLeadingSpace = columns, true
 	for start := int64(0); start < int64(len(text)); start = reader.InputOffset() {
 		row, err := reader.Read()
-		if err != nil || CheckQuotes(row, []byte(text[start:reader.InputOffset()]), columns, ',') != nil {
+		if err != nil || checkQuotes(row, []byte(text[start:reader.InputOffset()]), columns, ',') != nil {
 			return nil, true
 		}
 		rows = append(rows, row)
@@ -41,7 +41,7 @@ func TestNoQuoteMarkDropsATypedRow(t *testing.T) {
 
 func TestANoteMaySpanLines(t *testing.T) {
 	for _, note := range []string{"wet\nand cold", "ice jam\nestimated, poor, revised", "1 Main St\nMuncie, IN", "1 Main St\nMuncie, IN, 47305", "wet, cold, dark\nlong, slow, grey, sad\n"} {
-		if err := CheckQuotes([]string{"Ada", "40", note}, []byte(`Ada,40,"`+note+`"`), 3, ','); err != nil {
+		if err := checkQuotes([]string{"Ada", "40", note}, []byte(`Ada,40,"`+note+`"`), 3, ','); err != nil {
 			t.Errorf("%q: %v", note, err)
 		}
 	}

@@ -1,5 +1,4 @@
-// Package csvrow checks the shape of a row that package csv has read from a user's table.
-package csvrow
+package csvtable
 
 import (
 	"errors"
@@ -16,10 +15,10 @@ func IsBlank(cells []string) bool {
 // Fits reports whether a row has a cell for each of a header's columns, and nothing beyond them.
 func Fits(row []string, columns int) bool { return len(row) >= columns && IsBlank(row[columns:]) }
 
-// CheckQuotes refuses a row that may be several. A quote mark that starts a cell, as a ditto mark does, makes one cell
+// checkQuotes refuses a row that may be several. A quote mark that starts a cell, as a ditto mark does, makes one cell
 // of all up to the next mark. So a cell may span lines only if those would not be rows without the marks.
 // The cells must not have been trimmed, and text is the row as it was written.
-func CheckQuotes(row []string, text []byte, columns int, separator rune) error {
+func checkQuotes(row []string, text []byte, columns int, separator rune) error {
 	for _, cell := range row {
 		if strings.Contains(cell, "\n") && (hasLoneMark(cell, string(separator)) || wholeLines(row, text, columns, string(separator)) > 1) {
 			return errors.New("a quote mark joins it to the rows below: write ditto marks out in full, or take the line breaks out of the cell")
