@@ -58,7 +58,7 @@ func FromBytes(data []byte) *Content {
 	})
 }
 
-// FromPath returns a file, or a folder with all files in and below it. It follows links.
+// FromPath returns a file, or a folder with all files in and below it. It follows links, but none that leads out of the folder.
 func FromPath(root string) (*Content, error) {
 	root = syspath.Clean(root)
 	info, err := statInput(root)
@@ -197,6 +197,9 @@ func (w *walk) visit(folder string) error {
 			err = errTooManyEntries
 		case len(name) > MaxPathBytes:
 			err = fmt.Errorf("the path %q has over %d bytes", name, MaxPathBytes)
+		case entry.Type()&os.ModeSymlink != 0 && !syspath.Holds(w.root, filepath.Join(w.root, name)), isJunction(entry, info):
+			err = fmt.Errorf("%q is a link that leads out of its folder, so volunteers and exports would get a file from elsewhere: "+
+				"remove the link, or put a copy in its place", filepath.Join(w.root, name))
 		case info.IsDir():
 			err = w.visit(name)
 		default:
@@ -207,4 +210,9 @@ func (w *walk) visit(folder string) error {
 		}
 	}
 	return nil
+}
+
+// isJunction reports a kind of link to a folder that only Windows has. Go does not resolve it.
+func isJunction(entry os.DirEntry, target os.FileInfo) bool {
+	return target.IsDir() && !entry.IsDir() && entry.Type()&os.ModeSymlink == 0
 }

@@ -269,3 +269,23 @@ func FuzzIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestALinkMayNotLeadOutOfItsFolder(t *testing.T) {
+	for target, isInside := range map[string]bool{
+		"../../secret": false, "../..": false, "../../tiles-old/a": false, "ROOT/secret": false, "../../back": true,
+		"../a": true, "../../tiles/a": true, "ROOT/tiles/a": true,
+	} {
+		root := writeFolder(t, map[string][]byte{"secret": {1}, "tiles-old/a": {2}, "tiles/a": {3}, "tiles/sub/b": {4}})
+		for link, to := range map[string]string{"tiles/sub/link": strings.Replace(target, "ROOT", root, 1), "back": "tiles/a", "named": "tiles"} {
+			if err := os.Symlink(filepath.FromSlash(to), filepath.Join(root, link)); err != nil {
+				t.Skip(err) // Windows may not allow it
+			}
+		}
+		t.Chdir(root)
+		for _, folder := range []string{"tiles", "named", filepath.Join(root, "tiles")} {
+			if _, err := FromPath(folder); (err == nil) != isInside || err != nil && !strings.Contains(err.Error(), "leads out of its folder") {
+				t.Errorf("a link to %s in %s gave %v", target, folder, err)
+			}
+		}
+	}
+}

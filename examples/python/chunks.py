@@ -18,11 +18,13 @@ GEAR = [int.from_bytes(hashlib.sha256(bytes([byte])).digest()[:8]) for byte in r
 Listing = dict[Path, tuple[int, str]]
 
 
-def files_in(path: Path) -> list[Path]:
+def files_in(path: Path, root: Path) -> list[Path]:
+    if not path.resolve().is_relative_to(root):
+        raise OSError(f"{path} is a link that leads out of its folder: remove the link, or put a copy in its place")
     if path.is_file():
         return [path]
     names = sorted(set(os.listdir(path)) - CLUTTER, key=os.fsencode)
-    return [file for name in names for file in files_in(path / name)]
+    return [file for name in names for file in files_in(path / name, root)]
 
 
 def stamp(file: Path) -> str:
@@ -32,7 +34,7 @@ def stamp(file: Path) -> str:
 
 
 def listing(path: Path) -> Listing:
-    return {file: (file.stat().st_size, stamp(file)) for file in files_in(path)}
+    return {file: (file.stat().st_size, stamp(file)) for file in files_in(path, path.resolve())}
 
 
 def changed(path: Path) -> OSError:

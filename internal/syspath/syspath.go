@@ -6,6 +6,7 @@ package syspath
 
 import (
 	"cmp"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,4 +39,23 @@ func Clean(path string) string {
 		return filepath.Join(parent, filepath.Join(names[i+1:]...))
 	}
 	return filepath.Clean(path)
+}
+
+// Holds reports whether a path leads to somewhere in or below a folder, once all links in both are followed.
+func Holds(folder, path string) bool {
+	folder, badFolder := resolve(folder)
+	path, badPath := resolve(path)
+	within, err := filepath.Rel(folder, path)
+	return badFolder == nil && badPath == nil && err == nil && filepath.IsLocal(within)
+}
+
+func resolve(path string) (string, error) {
+	if !filepath.IsAbs(path) {
+		current, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = current + string(filepath.Separator) + path // uncleaned, since the current folder may be a link
+	}
+	return filepath.EvalSymlinks(path)
 }

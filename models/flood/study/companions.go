@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
@@ -23,10 +26,24 @@ func (f *folder) companion(other, extension string, read func(rawFile) ([]byte, 
 		} else if err != nil {
 			return "", nil, err
 		}
-		data, err = read(file)
+		if err = checkBeside(file.Name(), f.locate(other)); err == nil {
+			data, err = read(file)
+		}
 		return name, data, errors.Join(err, file.Close())
 	}
 	return "", nil, nil
+}
+
+// checkBeside refuses a companion that is a link to elsewhere. The study file does not name it, yet the export would hold it.
+func checkBeside(companion, other string) error {
+	if _, notALink := os.Readlink(companion); notALink != nil {
+		return nil
+	}
+	target, err := filepath.EvalSymlinks(other)
+	if err != nil || syspath.Holds(filepath.Dir(companion), companion) || syspath.Holds(filepath.Dir(target), companion) {
+		return err
+	}
+	return fmt.Errorf("%s is a link that leads out of its folder, so an export would hold a file from elsewhere: remove the link, or put a copy in its place", companion)
 }
 
 // projection reads the .prj file beside another. It is nil if there is none.
