@@ -153,7 +153,7 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
-	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes, "shard_seconds", options.ShardSeconds)
+	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes, "shard_seconds", options.ShardSeconds, "replay", file.IsReplay)
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)

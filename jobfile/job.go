@@ -92,6 +92,8 @@ type Job struct {
 
 	Contract            *contract.Contract
 	Submitted, Admitted []byte
+	// IsReplay marks a job that is taken from an export, and so must run even if a new one with its kernel would be refused.
+	IsReplay bool
 	// InputPaths has only the inputs that are files or folders. Local reads any.
 	InputPaths map[string]string
 	Local      *inputs.Local

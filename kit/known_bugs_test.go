@@ -15,9 +15,3 @@ func TestKnownBug_kit_misses_unsigned_overflow(t *testing.T) {
 }
 
 func TestKnownBug_kit_differs_in_corners(t *testing.T) { compareWithNative(t, "testdata/corners.c") }
-
-func TestKnownBug_small_stack_overflows_unseen(t *testing.T) {
-	if got, _ := logOf(t, build(t, "clang-19", "--target=wasm32-wasi", "testdata/stack.c"), "", false); got == "0" {
-		t.Error("the shard should print 7 or stop, but it printed 0")
-	}
-}

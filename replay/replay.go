@@ -177,7 +177,7 @@ func SourceJob(export *bundle.Export, source *bundle.Recipe) (*jobfile.Job, erro
 func jobOf(r *bundle.Recipe, name string) (job *jobfile.Job, err error) {
 	job = &jobfile.Job{
 		Name: name, Assurance: jobfile.DefaultAssurance, Timeout: jobfile.DefaultTimeout,
-		Contract: r.Contract, InputResults: map[string]jobfile.Result{},
+		Contract: r.Contract, IsReplay: true, InputResults: map[string]jobfile.Result{},
 	}
 	if job.Submitted, err = r.SubmittedKernel(); err != nil {
 		return nil, err

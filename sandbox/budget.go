@@ -74,6 +74,11 @@ func (b *Budget) Admit(ctx context.Context, fetch Fetch) ([]byte, error) {
 	return b.do(ctx, task{Admit: true}, fetch, nil)
 }
 
+// AdmitStored is [Budget.Admit] for the kernel of a contract that exists already, whose stack is not checked.
+func (b *Budget) AdmitStored(ctx context.Context, fetch Fetch) ([]byte, error) {
+	return b.do(ctx, task{Admit: true, Stored: true}, fetch, nil)
+}
+
 // do runs a task to its end. While gate is closed, it has no child.
 func (b *Budget) do(ctx context.Context, t task, fetch Fetch, gate *Gate) ([]byte, error) {
 	a := attempt{Budget: b, gate: gate}

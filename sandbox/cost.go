@@ -19,20 +19,25 @@ const (
 	maxKernelPairs   = 400_000_000
 )
 
-// AdmitNew is [Admit] for the kernel of a new job. It first refuses, by name and
-// at little cost, a kernel that would be too costly to admit or to compile.
-func AdmitNew(module []byte) ([]byte, error) {
-	if err := checkCost(module); err != nil {
+// AdmitNew is [Admit] for the kernel of a new job. It first refuses, by name and at little cost,
+// a kernel that would be too costly to admit or to compile, or whose stack can run into its data.
+func AdmitNew(module []byte) ([]byte, error) { return admitChecked(module, checkCost, checkStack) }
+
+// admitStored lets a pool run a stored contract again, whatever its stack does.
+func admitStored(module []byte) ([]byte, error) { return admitChecked(module, checkCost) }
+
+func admitChecked(module []byte, checks ...func(*wasm.Module) error) ([]byte, error) {
+	m, err := decode(module)
+	for i := 0; i < len(checks) && err == nil; i++ {
+		err = checks[i](m)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the kernel %w", err)
 	}
 	return Admit(module)
 }
 
-func checkCost(module []byte) error {
-	m, err := decode(module)
-	if err != nil {
-		return err
-	}
+func checkCost(m *wasm.Module) error {
 	var pairs int
 	for i := range m.Functions {
 		cost, err := functionPairs(m, &m.Functions[i])

@@ -42,6 +42,7 @@ type admissions struct {
 type admissionKey struct {
 	analyst   string
 	submitted contract.Hash
+	isStored  bool // the job repeats or replays a stored one
 }
 
 type admission struct {
@@ -57,8 +58,7 @@ func newAdmissions(store files.Store) *admissions {
 }
 
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
-func (a *admissions) admitted(ctx context.Context, analyst string, submitted contract.Hash) (contract.Hash, error) {
-	key := admissionKey{analyst, submitted}
+func (a *admissions) admitted(ctx context.Context, key admissionKey) (contract.Hash, error) {
 	work := a.begin(context.WithoutCancel(ctx), key)
 	select {
 	case <-work.done:
@@ -129,7 +129,11 @@ func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, err
 	}
 	defer release()
 
-	module, err := a.budget.Admit(ctx, func(ctx context.Context) ([]byte, error) {
+	admit := a.budget.Admit
+	if key.isStored {
+		admit = a.budget.AdmitStored
+	}
+	module, err := admit(ctx, func(ctx context.Context) ([]byte, error) {
 		blob, err := a.files.OpenBlob(ctx, key.submitted)
 		if err != nil {
 			return nil, err

@@ -76,7 +76,7 @@ func TestAFolderFromSubmitToReplay(t *testing.T) {
 	p, dir := startPool(t, launch.Options{Agents: 3}), t.TempDir()
 	files := map[string][]byte{
 		"dem":       noise(5<<20, 1),
-		"tree.wasm": must(os.ReadFile("../../docs/vectors/kernel/tree.wasm")),
+		"tree.wasm": must(os.ReadFile("../../docs/vectors/kernel/tree-stack-first.wasm")),
 		"job.toml": []byte(`kernel = "tree.wasm"
 			seed = 1
 			shards = 4

@@ -3,6 +3,8 @@ package api_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -54,5 +56,28 @@ func TestAJobOfVersion3KeepsItsSandbox(t *testing.T) {
 	longer := must(u.Extend(ctx, stored.ID, client.Extension{Shards: 8}))
 	if version := must(u.Contract(ctx, longer.ID)).Version(); version != 3 || must(u.Wait(ctx, longer.ID, nil)).State != client.Sealed {
 		t.Errorf("the extension has version %d, or is not sealed", version)
+	}
+}
+
+func TestOnlyAStoredKernelMayOverflowItsStack(t *testing.T) {
+	tier.Long(t)
+	u, ctx := startPool(t, smallPool(3)).analyst, t.Context()
+	kernel := must(os.ReadFile("../../docs/vectors/kernel/echo.wasm"))
+	file := must(jobfile.New(jobfile.Spec{Kernel: kernel, Shards: 4, Outputs: []contract.Output{{Name: "made", Reduce: contract.Files}}}))
+	assemble := exec.Command("wat2wasm", "-", "--output=-")
+	assemble.Stdin = strings.NewReader(`(module (memory (export "memory") 2) (data (i32.const 1024) "data") (global (mut i32) (i32.const 66576))
+		(func (export "_start") (global.set 0 (i32.sub (global.get 0) (i32.const 73728)))))`)
+	if assemble.Err != nil {
+		t.Skip(assemble.Err)
+	}
+	file.Submitted = must(assemble.Output())
+	if _, err := u.Submit(ctx, file, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "--stack-first") {
+		t.Errorf("a new job gave %v", err)
+	}
+	file.IsReplay = true
+	stored := must(u.Submit(ctx, file, client.SubmitOptions{Key: "stored"}))
+	file.IsReplay = false
+	if repeat := must(u.Submit(ctx, file, client.SubmitOptions{Key: "stored"})); repeat.ID != stored.ID {
+		t.Errorf("the key of job %s gave job %s", stored.ID, repeat.ID)
 	}
 }

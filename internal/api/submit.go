@@ -72,7 +72,15 @@ func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contra
 	if err := s.sizeFiles(c, kernel, terms); err != nil {
 		return err
 	}
-	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, kernel); err != nil {
+	key := admissionKey{analyst: c.account.Name, submitted: kernel}
+	err = s.check(func(l *ledger.Ledger) error {
+		key.isStored = c.URL.Query().Has("replay") || l.JobByKey(key.analyst, order.Key) != nil
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if terms.Kernel, err = s.admissions.admitted(c.Context(), key); err != nil {
 		return err
 	}
 	order.Packs, err = s.findPacks(c, terms)

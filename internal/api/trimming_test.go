@@ -30,7 +30,7 @@ import (
 // writeTiles returns a job that reads a folder with those of some tiles whose numbers are a multiple of every.
 func writeTiles(t *testing.T, tiles, size, every int) string {
 	dir, files := t.TempDir(), map[string][]byte{
-		"tree.wasm": must(os.ReadFile("../../docs/vectors/kernel/tree.wasm")),
+		"tree.wasm": must(os.ReadFile("../../docs/vectors/kernel/tree-stack-first.wasm")),
 		"job.toml":  []byte("kernel = 'tree.wasm'\nseed = 1\nshards = 1\ninputs.tiles = 'tiles'\noutputs.x = { type = 'i64', length = 1, reduce = 'concat' }"),
 	}
 	for i := 0; i < tiles; i += every {

@@ -82,7 +82,7 @@ func (p *stockedPool) finishTiles(name string, tiles ...byte) {
 		p.check(os.WriteFile(filepath.Join(dir, "tiles", fmt.Sprint(tile)), noise(20_000, tile), 0o600))
 	}
 	text := fmt.Sprintf("kernel = %q\nseed = 1\nshards = 1\ninputs.tiles = 'tiles'\noutputs.x = { type = 'i64', length = 1, reduce = 'concat' }",
-		must(filepath.Abs("../../docs/vectors/kernel/tree.wasm")))
+		must(filepath.Abs("../../docs/vectors/kernel/tree-stack-first.wasm")))
 	p.check(os.WriteFile(filepath.Join(dir, "job.toml"), []byte(text), 0o600))
 	p.finishFile(name, filepath.Join(dir, "job.toml"), client.SubmitOptions{})
 }

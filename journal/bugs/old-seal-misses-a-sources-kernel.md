@@ -6,6 +6,6 @@
 
 **Cause.** That seal [does not name them](altered-source-kernel-passes.md).
 
-**Why it is open.** A seal never changes, and nothing else that is signed has those bytes. Running the job again gives a seal that covers them.
+**Why no design removes it.** A seal never changes, and nothing else that is signed has those bytes. A pool could sign them apart in a later export, but a forger would drop that part, and readers must pass an old export without it. Running the job again gives a seal that covers them.
 
 **Test.** `TestKnownBug_old_seal_misses_a_sources_kernel`, in `bundle`, is expected to fail.

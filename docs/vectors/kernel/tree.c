@@ -2,6 +2,10 @@
 // that depends on every listing, status and byte that it meets, and on some odd paths.
 //
 //   clang-19 --target=wasm32 -O2 -nostdlib -fno-builtin -Wl,--strip-all tree.c -o tree.wasm
+//
+// That build is frozen, and a new job may not use it, since it recurses on a stack above its data. Other tests use this one:
+//
+//   clang-19 --target=wasm32 -O2 -nostdlib -fno-builtin -Wl,--strip-all,--stack-first tree.c -o tree-stack-first.wasm
 #include <stdint.h>
 
 #define WASI(name) __attribute__((import_module("wasi_snapshot_preview1"), import_name(#name))) int name
