@@ -61,6 +61,8 @@ type Job struct {
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Underway is set for a running job that has made no progress yet, unless Waiting says why none of its shards is out.
+	Underway *Underway `json:"underway,omitempty"`
 
 	// FailedShard is nil if the job failed for what no one shard did, such as an overflow.
 	FailedShard *uint64 `json:"failed_shard,omitempty"`

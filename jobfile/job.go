@@ -24,8 +24,8 @@ import (
 const (
 	// DefaultAssurance gives a sealed result at the least cost.
 	DefaultAssurance = "standard"
-	// DefaultTimeout is 60 times a typical shard, so it stops only one that never ends.
-	DefaultTimeout = time.Hour
+	// DefaultTimeout lets a shard of several hours end on a slow laptop, so it stops only one that never ends.
+	DefaultTimeout = 24 * time.Hour
 	// MaxLabelRunes keeps a name or a group to a line of a table.
 	MaxLabelRunes = 200
 )

@@ -83,7 +83,7 @@ func TestAFileAndGoGiveOneContract(t *testing.T) {
 		Inputs: map[string][]byte{"terrain.asc": []byte("dem")}, Outputs: []contract.Output{want.Outputs[1], want.Outputs[0]},
 	}))
 	for _, job := range []*Job{file, fromGo} {
-		if !reflect.DeepEqual(job.Contract, want) || job.Name != "levee" || job.Assurance != "standard" || job.Timeout != time.Hour {
+		if !reflect.DeepEqual(job.Contract, want) || job.Name != "levee" || job.Assurance != "standard" || job.Timeout != 24*time.Hour {
 			t.Errorf("got %+v of %q, %q, %v", job.Contract, job.Name, job.Assurance, job.Timeout)
 		}
 		for _, hash := range []contract.Hash{want.Kernel, contract.HashOf(kernel()), want.Inputs[0].Hash} {

@@ -52,6 +52,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "DISPUTED", job.Dispute.String())
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
+	writeField(w, "under way", job.Underway.String())
 	writeTwoVotes(w, job.TwoVoteShards)
 	writeField(w, "second engine", describeSecondEngine(job.SecondEngine))
 	if job.OneClassShards > 0 {

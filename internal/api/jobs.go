@@ -132,6 +132,11 @@ func (s *server) viewJob(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, 
 		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
 			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
 		}
+		if job.Progress() == 0 {
+			if underway := client.Underway(d.Underway(j.ID())); underway != (client.Underway{}) || job.Waiting == "" {
+				job.Underway = &underway
+			}
+		}
 	case client.Paused:
 		job.Waiting = d.Waiting(j.ID())
 	}

@@ -108,14 +108,18 @@ func (c *Core) greet(l *Link) {
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) || !told.IsLong && l.isLong(j) {
 		l.announceAfresh(j)
 	}
 }
 
+func (l *Link) isLong(j *ledger.Job) bool {
+	return l.core.reign.dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds()
+}
+
 func (l *Link) announceAfresh(j *ledger.Job) {
 	r := l.core.reign
-	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), IsLong: l.isLong(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -26,6 +27,29 @@ func TestANewTimeoutReachesAGatewayThatWasToldOfThePausedJob(t *testing.T) {
 	configure(false, 7e6)
 	if jobs := link.Take().GetJobs(); len(jobs) != 1 || jobs[0].TimeoutMs != 7e6 {
 		t.Errorf("it was told %v", jobs)
+	}
+}
+
+func TestAGatewayIsToldOnceAShardHasProvedLong(t *testing.T) {
+	for took, wantLong := range map[time.Duration]bool{wire.LongShard / 2: false, 2 * wire.LongShard: true} {
+		r := newRig(t, 1, 1)
+		r.join(1)
+		r.tick()
+		answer := r.answer(r.inbox(1).Leases[0], 1)
+		answer.RunSeconds = float32(took.Seconds())
+		for end := r.now + took; r.now < end; {
+			r.tick()
+		}
+		r.reply(1, answer)
+		r.join(2, 3)
+		for end := r.now + time.Minute; len(r.inbox(2).Leases) == 0; r.tick() {
+			if r.now > end {
+				t.Fatal("nobody was asked to confirm the shard")
+			}
+		}
+		if isLong := r.link.announced[testJob].IsLong; isLong != wantLong {
+			t.Errorf("after a shard of %v, is_long is %v", took, isLong)
+		}
 	}
 }
 

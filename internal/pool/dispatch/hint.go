@@ -1,14 +1,16 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // A hint is what a job's shards are expected to cost before any has been timed. It may be wrong, or a lie, so it
-// does only two things, and each within a bound. It sizes the job's first blocks, and it says when a few of its first runs
-// are worth a copy. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
+// does only three things, and each within a bound. It sizes the job's first blocks, says when a few of its first runs
+// are worth a copy, and tells agents to expect long shards. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
 	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
@@ -38,6 +40,14 @@ func (w *work) takeHint() {
 	if p.kernel == w.contract.Kernel && (order.Set != 0 && order.Set == p.set || order.ShardSeconds == 0 && slices.Equal(p.inputs, w.contract.Inputs)) {
 		w.costs.hint = p.shardSeconds
 	}
+}
+
+// GuessShardSeconds goes by as little as one answer or a hint, and is zero without either. Agents choose by it whether to keep checkpoints.
+func (d *Dispatcher) GuessShardSeconds(j *ledger.Job) float64 {
+	if w := d.workByID[j.ID()]; w != nil {
+		return cmp.Or(w.costs.all.value, j.ShardSeconds(), w.costs.hint)
+	}
+	return cmp.Or(j.ShardSeconds(), j.Order().ShardSeconds)
 }
 
 // hintedRuns returns how many of the job's shards the fleet would run in a second, if its hint were right.

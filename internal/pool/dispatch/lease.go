@@ -53,7 +53,9 @@ type lease struct {
 	grant  trust.Grant
 	ticket draw.TicketID // of the last that it was sent with
 	// seconds is how long its shards took in all.
-	seconds         float32
+	seconds float32
+	// reportedExtra is how much longer it has run by its agent's word than by startedAt. It is shown, and decides nothing.
+	reportedExtra   float32
 	sentAt, excused float64
 	charged         float64 // to its analyst's share
 	// rescueAt is when a rescue that found nobody may be tried again.

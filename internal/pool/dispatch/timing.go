@@ -18,6 +18,8 @@ const (
 	maxSpeedRatio = 16
 	// An agent in doubt is taken to be doubtFactor times as slow.
 	doubtFactor = 8
+	// No shard is believed to have run for over longestReported seconds, which is a year.
+	longestReported = 365 * 24 * 3600
 	// No value is believed to be larger than maxValueBytes.
 	maxValueBytes = 64 << 20
 )
@@ -152,4 +154,5 @@ func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64,
 		l.startedAt -= max(min(ran, l.agent.expects(l.task))-d.ran(l), 0)
 	}
 	d.excuse(l, max(d.ran(l)-ran, 0))
+	l.reportedExtra = float32(min(ran, longestReported) - (min(d.now, a.stoppedAt) - l.startedAt))
 }

@@ -65,6 +65,9 @@ type work struct {
 	waitsFor   string
 	waitsUntil float64
 	rests      map[ledger.WorkerID]rest
+	// underway is likewise good until underwayUntil.
+	underway      Underway
+	underwayUntil float64
 
 	known    reduce.Block // the last block accepted, for workers on probation
 	relapses relapses
