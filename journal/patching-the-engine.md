@@ -14,7 +14,7 @@ The last needs no code. We already call the C API directly, patches keep it, and
 
 To learn what is really linked, I first meant to ask the running engine. Its C API has no such call, and compiled code records only the major version. So the check has the linker name the archive that it took.
 
-The test serves a stand-in patch, which is the module's library under another number. I could not fetch a real one, or ask the database of flaws, so none is pinned yet. A later module could not be had either, so releases still link 48.0.0.
+The test serves a stand-in patch, which is the module's library under another number. I could not fetch a real one, so none is pinned yet. A later module could not be had either, so releases still link 48.0.0, and [it runs kernels only where the system confines it](bugs/engine-is-not-patched.md).
 
 ## The losers' code
 

@@ -51,6 +51,15 @@ func (e Engine) Version() string {
 	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease, Interpreter: engine.WazeroRelease}[e]
 }
 
+// IfUnconfined returns the engine to use in place of e where the system does not confine kernels.
+// wasmtime's compiler has published flaws that a kernel may reach, so it is never the only guard.
+func (e Engine) IfUnconfined() Engine {
+	if e == Wasmtime {
+		return Wazero
+	}
+	return e
+}
+
 // MostShards returns how many of a job's shards can run at once, if the system limits a process's addresses.
 func (e Engine) MostShards() int {
 	if e == Wasmtime {

@@ -89,5 +89,5 @@ func TestAnExportIsCompiledOnlyIfConfinedOrAskedFor(t *testing.T) {
 	}
 	wantEngine(fastest, program, "replay", path)
 	wantEngine("interpreter", loaders[at], program, "replay", path)
-	wantEngine(fastest, loaders[at], program, "replay", path, "--engine", fastest)
+	wantEngine("wazero", loaders[at], program, "replay", path, "--engine", fastest)
 }

@@ -45,20 +45,23 @@ type localFlags struct {
 	cores   uint16
 	timeout time.Duration
 	files   string
-	// mayChoose says that the user has named no engine, and engineForExport has yet to choose one.
-	mayChoose bool
+	// mayChoose says that the user has named no engine, and hasChosen that engineForExport has settled on one.
+	mayChoose, hasChosen bool
 }
 
 // engineForExport turns a stranger's kernel into machine code only where the system confines that, or the user has asked for it.
 func (f *localFlags) engineForExport() sandbox.Engine {
-	if f.mayChoose {
-		f.mayChoose = false
-		if why := sandbox.WhyUnconfined(context.Background()); why != nil {
-			f.engine = string(sandbox.Interpreter)
-			unconfinedNote.Do(func() {
-				fmt.Fprintf(os.Stderr, "warning: no process can be confined here (%v), so the export runs on the interpreter, which can take 200 times as long. If you trust it, give --engine %s\n", why, sandbox.DefaultEngine)
-			})
-		}
+	if f.hasChosen {
+		return sandbox.Engine(f.engine)
+	}
+	f.hasChosen = true
+	if why := sandbox.WhyUnconfined(context.Background()); why != nil && f.mayChoose {
+		f.engine = string(sandbox.Interpreter)
+		unconfinedNote.Do(func() {
+			fmt.Fprintf(os.Stderr, "warning: no process can be confined here (%v), so the export runs on the interpreter, which can take 200 times as long. If you trust it, give --engine %s\n", why, sandbox.Wazero)
+		})
+	} else if why != nil {
+		f.engine = string(sandbox.Engine(f.engine).IfUnconfined())
 	}
 	return sandbox.Engine(f.engine)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Two promises meet there. A replay is confined by default, and an export replays wherever the program runs, which includes macOS and emulators.
 
-**Fix.** Confinement guards against a compiler that makes unsafe machine code. So where the self-test's kernel gets no confined child, an export runs on the interpreter, which is plain Go and makes none. `--engine` still chooses a compiler. A job file is the user's own choice, and keeps its compiler, as an agent does: see [engine-is-not-patched](engine-is-not-patched.md).
+**Fix.** Confinement guards against a compiler that makes unsafe machine code. So where the self-test's kernel gets no confined child, an export runs on the interpreter, which is plain Go and makes none. `--engine` still chooses a compiler. A job file is the user's own choice, and keeps a compiler, as an agent does: see [engine-is-not-patched](engine-is-not-patched.md).
 
 `submit` and `estimate` now use the child too. It reports how long it had each shard, so the trips to it do not count as the shard's time.
 
