@@ -20,6 +20,12 @@ const (
 	defaultTrafficBytes = 20 << 30
 	// The cache leaves free spareDiskBytes, or an eighth of a smaller disk. It follows what is free in steps of diskStepBytes.
 	spareDiskBytes, diskStepBytes = 1 << 30, 16 << 20
+	// Shards leave spareMemorySteps free, of the memorySteps into which a machine's memory is divided.
+	memorySteps, spareMemorySteps = 32, 2
+	// leastCapBytes holds no shard. A cap of zero would let those that have started keep their memory.
+	leastCapBytes = 1
+	// The offer of memory falls at once, but rises only to what roomyReadings in a row have had. So it changes seldom.
+	roomyReadings = 12
 	// calmReadings in a row end a busy spell, so that work does not start in every lull.
 	calmReadings = 3
 )
@@ -30,12 +36,25 @@ type reading struct {
 	// mostShards, unless it is zero, is all that its limit on addresses holds.
 	mostShards  int
 	memoryBytes uint64
+	memory      memoryReading
 	disk        diskReading
 	onBattery   bool
 	batteryErr  error
 	// othersPercent is the share of all cores that other programs used since the last reading.
 	othersPercent float64
 	loadErr       error
+}
+
+// A memoryReading is of the whole machine, and is zero if it cannot be told. Its free bytes include the shards' own.
+type memoryReading struct{ totalBytes, freeBytes uint64 }
+
+// room is the most that shards may hold.
+func (m memoryReading) room() uint64 {
+	step := m.totalBytes / memorySteps
+	if step == 0 {
+		return math.MaxUint64
+	}
+	return (max(m.freeBytes/step, spareMemorySteps) - spareMemorySteps) * step
 }
 
 // A diskReading is zero if it cannot be told. Its free bytes include the cache's own.
@@ -64,18 +83,30 @@ type governor struct {
 	machine reading
 	traffic trafficMeter
 	recent  [calmReadings]float64 // of othersPercent
+	// recentMemory has the latest reading first.
+	recentMemory [roomyReadings]memoryReading
 }
 
 func (g *governor) observe(machine reading) {
 	g.machine = machine
 	copy(g.recent[1:], g.recent[:])
 	g.recent[0] = machine.othersPercent
+	copy(g.recentMemory[1:], g.recentMemory[:])
+	g.recentMemory[0] = machine.memory
+}
+
+func (g *governor) roomInMemory() uint64 {
+	least := uint64(math.MaxUint64)
+	for _, memory := range g.recentMemory {
+		least = min(least, memory.room())
+	}
+	return least
 }
 
 // decide never guesses in the pool's favour: what cannot be told counts as a reason to rest.
 func (g *governor) decide(s Settings, now time.Time) decision {
 	d := decision{trafficBytes: s.trafficBytes(), capacity: agent.Capacity{
-		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes),
+		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
 		DiskBytes:   min(cmp.Or(s.Disk.bytes, defaultDiskBytes), g.machine.disk.room()),
 		TrafficUsed: g.traffic.reaches(s.trafficBytes()),
 	}}
@@ -88,6 +119,8 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 		d.resting = fmt.Sprintf("it has used today's %s of traffic; to go on before midnight, raise it with tidepool agent set --traffic", humanize.IBytes(d.trafficBytes))
 	case d.capacity.DiskBytes == 0:
 		d.resting = "the disk is nearly full"
+	case g.roomInMemory() == 0:
+		d.resting = "other programs are using nearly all the memory"
 	case s.MainsOnly && g.machine.batteryErr != nil:
 		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.batteryErr)
 	case s.MainsOnly && g.machine.onBattery:

@@ -41,8 +41,11 @@ func (now cpuSeconds) othersPercent(then cpuSeconds) float64 {
 
 func (s *sensors) read(settings Settings) reading {
 	r := reading{cores: runtime.GOMAXPROCS(0), mostShards: sandbox.DefaultEngine.MostShards(), memoryBytes: assumedMemoryBytes}
+	// A shard may grow or end between two readings, so it counts with the larger: the error is then no reason to give work back.
+	held := sandbox.ChildResidentBytes()
 	if memory, err := mem.VirtualMemory(); err == nil {
 		r.memoryBytes = memory.Total
+		r.memory = memoryReading{totalBytes: memory.Total, freeBytes: memory.Available + max(held, sandbox.ChildResidentBytes())}
 	}
 	if limit, err := memlimit.FromCgroup(); err == nil && limit > 0 { // of a container or a service
 		r.memoryBytes = min(r.memoryBytes, limit)

@@ -119,6 +119,27 @@ func TestTheCacheLeavesRoomOnTheDisk(t *testing.T) {
 	}
 }
 
+func TestShardsLeaveMemoryForOtherPrograms(t *testing.T) {
+	var g governor
+	wantOffer := func(freeMiB, wantMiB uint64) {
+		t.Helper()
+		g.observe(reading{cores: 1, memoryBytes: 8 << 30, memory: memoryReading{8 << 30, freeMiB << 20}})
+		if d := g.decide(Settings{}, time.Time{}); d.capacity.MemoryBytes != max(wantMiB<<20, leastCapBytes) || (d.capacity.Slots == 0) != (wantMiB == 0) {
+			t.Errorf("with %d MiB free it decides %+v, want %d MiB", freeMiB, d, wantMiB)
+		}
+	}
+	wantOffer(6000, 4096)
+	wantOffer(2100, 1536)
+	for range roomyReadings - 1 {
+		wantOffer(6000, 1536)
+	}
+	wantOffer(6000, 4096)
+	wantOffer(300, 0)
+	if memory := new(sensors).read(Settings{}).memory; memory.totalBytes == 0 || memory.freeBytes == 0 {
+		t.Errorf("this machine's memory reads as %+v", memory)
+	}
+}
+
 func TestAnotherAgentIsNotTheOwnersWork(t *testing.T) {
 	then := cpuSeconds{all: 100, busy: 50, own: 10, yielding: 10}
 	for now, want := range map[cpuSeconds]float64{

@@ -25,6 +25,16 @@ func ProcessorTime() time.Duration {
 	return total
 }
 
+// ResidentBytes returns the memory that all living children hold.
+func ResidentBytes() (total uint64) {
+	family.Lock()
+	defer family.Unlock()
+	for p := range family.living {
+		total += p.Usage().ResidentBytes
+	}
+	return total
+}
+
 var family = struct {
 	sync.Mutex
 	// living has each child's last reading, which stands in between its death and End.
