@@ -18,6 +18,8 @@ type Error struct {
 	Missing []contract.Hash `json:"missing,omitempty"`
 	// SpentID says that an earlier try with the same [RequestHeader] was refused, for a reason that no longer holds.
 	SpentID bool `json:"spent_id,omitempty"`
+	// RetryAfter is how many seconds a pool that works, but has more than it can take, asks its caller to stay away.
+	RetryAfter float64 `json:"retry_after,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

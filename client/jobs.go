@@ -15,8 +15,8 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// pollSeconds is how long the pool holds each of Wait's requests. A job's end
-// cuts it short, so it only paces the progress reports. It is well under quickSilence.
+// pollSeconds is how long the pool holds each of Wait's requests, unless many are waiting. A job's
+// end cuts it short, so it only paces the progress reports. It is well under quickSilence.
 const pollSeconds = 0.5
 
 func jobPath(id string) string { return "/jobs" + segment(id) }
@@ -62,11 +62,12 @@ func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, err
 // Wait returns the job once it has ended, with its outputs if it has any. A
 // failed job is no error here: see [Job.Err]. Wait rides out pauses, fail-overs
 // and outages of any length. Meanwhile it calls onProgress, if that is not nil,
-// with the job as last seen, whose Waiting field describes any outage.
+// with the job as last seen, whose Waiting field describes any outage. A set
+// then lacks the list of its jobs. Those calls come more seldom while many clients wait.
 func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
 	seen, longestRest := Job{ID: id}, firstRest
 	for {
-		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
+		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds, "brief", true)})
 		if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
 			job, err = c.Outputs(ctx, id)
 		}

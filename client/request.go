@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
@@ -83,7 +84,9 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
-	// lastLife, if not nil, is when the leader last showed that it was receiving the request's body.
+	// stayAway is how long it has asked us to wait first.
+	stayAway time.Duration
+	// lastLife, if not nil, is when the leader last showed that it had the request in hand.
 	lastLife *time.Time
 }
 
@@ -114,12 +117,10 @@ func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome
 	return c.exchange(ctx, gateway, e.request, bulkSilence)
 }
 
-// quickExchange is for a request that is answered soon after its body has arrived, which may take long on a slow link.
+// quickExchange is for a request that is answered soon, unless its body is on a slow link, or the leader has others ahead of it.
 func (c *Client) quickExchange(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
 	var lastLife atomic.Pointer[time.Time]
-	if r.body != nil {
-		r.onLife = func() { lastLife.Store(new(time.Now())) }
-	}
+	r.onLife = func() { lastLife.Store(new(time.Now())) }
 	got := c.exchange(ctx, gateway, r, silence)
 	got.lastLife = lastLife.Load()
 	return got
@@ -187,6 +188,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	if err != nil {
 		if wrapped, ok := errors.AsType[*url.Error](err); ok {
 			err = wrapped.Err
+		}
+		if refused, ok := errors.AsType[*pki.TunnelRefusal](err); ok && refused.RetryAfter > 0 {
+			return outcome{err: err, busy: true, stayAway: seconds(refused.RetryAfter)}
 		}
 		return outcome{err: err, uncertain: !way.CompareAndSwap(connecting, abandoned)}
 	}
@@ -291,8 +295,13 @@ func refusal(status int, body io.Reader) outcome {
 		err:       refused,
 		final:     !refused.passing(),
 		uncertain: status == http.StatusBadGateway || status == http.StatusGatewayTimeout,
-		busy:      status == http.StatusTooManyRequests,
+		busy:      status == http.StatusTooManyRequests || refused.RetryAfter > 0,
+		stayAway:  seconds(refused.RetryAfter),
 	}
+}
+
+func seconds(asked float64) time.Duration {
+	return time.Duration(min(asked, lastRest.Seconds()) * float64(time.Second))
 }
 
 // watchedReader reports each read, so that a slow transfer is not taken for a dead one.

@@ -64,8 +64,9 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return e.settle(got.err)
 		}
 		e.record(c.config.Gateways[gateway], got)
-		if got.busy { // the leader said so, and another gateway may be frozen
-			pause(ctx)
+		if got.busy {
+			c.leaveIfCrowded(gateway, got.err)
+			e.stayAway(ctx, got.stayAway)
 		} else if c.passOver(gateway); e.attempts%e.gateways == 0 {
 			if e.strangers == e.attempts {
 				return e.failure // no gateway is this pool's, so waiting will not help
@@ -75,8 +76,8 @@ func (c *Client) do(ctx context.Context, r request) error {
 			}
 		}
 		took := time.Since(*cmp.Or(got.lastLife, &started))
-		if errors.Is(got.err, errSilent) && !got.uncertain {
-			took = 0 // its connection is still being made, and the next attempt may get it
+		if errors.Is(got.err, errSilent) && !got.uncertain || got.busy {
+			took = 0 // its connection is still being made, and the next attempt may get it. Or it has waited in a line, as the next may.
 		}
 		if ctx.Err() != nil || !e.mayGoOn(took) {
 			return e.giveUp(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrUnavailable, e.failure)))
@@ -94,6 +95,8 @@ type effort struct {
 	strangers int
 	// refusals counts the last attempts in a row that surely failed, and not for lack of time.
 	refusals int
+	// rest is the least time that it last stayed away from a busy pool.
+	rest time.Duration
 	// written is what the download had when renewals was last zero.
 	written  int64
 	renewals int
@@ -131,15 +134,32 @@ func (e *effort) record(gateway string, got outcome) {
 		e.failure = fmt.Errorf("gateway %s: %w", gateway, got.err)
 	}
 	e.uncertain = e.uncertain || got.uncertain && e.method != http.MethodGet
-	if got.busy && time.Since(e.began) < busyPatience {
-		e.deadline = time.Now().Add(patience)
-	}
 	if e.bulk && got.uncertain {
 		e.renew()
 	}
-	// The time that a body was on its way is no time that the pool was unavailable.
+	// The time that the leader had the request in hand is no time that the pool was unavailable.
 	if got.lastLife != nil && !got.busy && e.renewals < maxRenewals {
 		e.deadline, e.renewals = got.lastLife.Add(patience), e.renewals+1
+	}
+}
+
+// stayAway waits as a busy pool has asked, and twice as long each time. A random extra keeps a crowd from coming back together.
+func (e *effort) stayAway(ctx context.Context, asked time.Duration) {
+	if asked > 0 {
+		e.rest = max(asked, min(2*e.rest, lastRest/2))
+		wait.For(ctx, e.rest+rand.N(e.rest))
+	} else {
+		pause(ctx)
+	}
+	if time.Since(e.began) < busyPatience {
+		e.deadline = time.Now().Add(patience)
+	}
+}
+
+// leaveIfCrowded stays with a gateway if it is the leader that is busy. Another would only pass the same on, and may be frozen.
+func (c *Client) leaveIfCrowded(gateway int64, busy error) {
+	if refused, ok := errors.AsType[*Error](busy); !ok || refused.Status != http.StatusTooManyRequests {
+		c.passOver(gateway)
 	}
 }
 

@@ -32,7 +32,7 @@ var errStillAdmitting = refuse(http.StatusTooManyRequests, "the kernel is still 
 type admissions struct {
 	files  files.Store
 	budget *sandbox.Budget
-	turns  turns
+	turns  line
 
 	mu     sync.Mutex
 	recent map[admissionKey]*admission
@@ -54,7 +54,7 @@ type admission struct {
 
 func newAdmissions(store files.Store) *admissions {
 	budget := sandbox.NewBudget(func() sandbox.Limits { return sandbox.AdmitLimits })
-	return &admissions{files: store, budget: budget, recent: map[admissionKey]*admission{}}
+	return &admissions{files: store, budget: budget, turns: line{each: 1}, recent: map[admissionKey]*admission{}}
 }
 
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
@@ -93,8 +93,15 @@ func (a *admissions) isStored(analyst string, module contract.Hash) (stored bool
 
 func (a *admissions) begin(ctx context.Context, key admissionKey) *admission {
 	a.mu.Lock()
+	earlier := a.recent[key]
+	a.mu.Unlock()
+	// That waits for the ledger's lock, so it must keep no other submission waiting.
+	if earlier != nil && a.moduleIsGone(key.analyst, earlier) {
+		a.forget(key, earlier)
+	}
+	a.mu.Lock()
 	defer a.mu.Unlock()
-	if work := a.recent[key]; work != nil && !a.moduleIsGone(key.analyst, work) {
+	if work := a.recent[key]; work != nil {
 		work.abandon.Reset(admissionPatience)
 		return work
 	}
@@ -123,7 +130,7 @@ func (a *admissions) forget(key admissionKey, work *admission) {
 // rewrite takes one kernel of an analyst's at a time, so that none can fill the budget's queue.
 // Its turn is for work alone: no admission waits behind the commit of another.
 func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, error) {
-	release, err := a.turns.take(ctx, key.analyst, 1, 1)
+	release, err := a.turns.take(ctx, key.analyst, 1)
 	if err != nil {
 		return nil, err
 	}

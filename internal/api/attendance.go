@@ -9,7 +9,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -58,7 +57,7 @@ func (a *attendance) allHave(index uint64) bool {
 // awaitWitnesses holds an operator's answer back until the running gateways and keepers have stored the last revocation.
 func (s *server) awaitWitnesses(c *call) {
 	const pause = 2 * time.Millisecond
-	if c.account.GetRole() != schema.Role_ROLE_OPERATOR {
+	if !c.byOperator() {
 		return
 	}
 	index, _ := read(s, func(l *ledger.Ledger) (uint64, error) {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,9 +52,16 @@ type call struct {
 	bodyHash contract.Hash
 	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
 	changed, closed bool
-	// leaveRoom, if set, frees the room that its answer has taken.
-	leaveRoom func()
+	// leaveRoom, if set, frees the room that its answer has taken, and leaveChanges its turn to make a change.
+	leaveRoom, leaveChanges func()
+	// header is added to the answer's. Signs of life read the response's own, from other goroutines.
+	header http.Header
+	// signing is held while a sign of life is sent.
+	signing      sync.Mutex
+	stopBusyLife func()
 }
+
+func (c *call) byOperator() bool { return c.account.GetRole() == schema.Role_ROLE_OPERATOR }
 
 // read calls visit under the ledger's lock: copy and leave. The gate's
 // linearizable read came after the request arrived, so this needs no other.
@@ -124,7 +132,7 @@ func (c *call) checkQuery() error {
 func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }
 
 // switches are the query parameters that are true or false.
-var switches = []string{"accept_loss", "disputed", "partial", "private", "raw", "sets"}
+var switches = []string{"accept_loss", "brief", "disputed", "partial", "private", "raw", "sets"}
 
 // isOn reads one of the switches. It takes True and 1 too, as other languages write them.
 func (c *call) isOn(name string) bool {
@@ -166,33 +174,4 @@ func timeOf(unix int64) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(unix, 0).UTC()
-}
-
-// lifeInterval is well within the silence after which a client tries another gateway.
-const lifeInterval = 400 * time.Millisecond
-
-// showLife sends interim answers until stop is called, if the client has asked for them.
-// So it can tell long work, or a slow link, from a frozen gateway. Nothing else may use the response meanwhile.
-func (c *call) showLife() (stop func()) { return c.showLifeEvery(lifeInterval) }
-
-func (c *call) showLifeEvery(interval time.Duration) (stop func()) {
-	if c.Header.Get(client.LifeHeader) == "" {
-		return func() {}
-	}
-	stopping, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-stopping:
-				return
-			case <-time.After(interval):
-				c.response.WriteHeader(http.StatusProcessing)
-			}
-		}
-	}()
-	return func() {
-		close(stopping)
-		<-stopped
-	}
 }

@@ -95,7 +95,7 @@ func (s *server) joinBlob(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-	end, err := s.limits.beginUpload(c.account.Name)
+	end, err := s.lines.uploads.join(c.Context(), c.account.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 	if terms.Version() == 1 {
 		return nil, nil
 	}
-	end, err := s.limits.beginUpload(c.account.Name) // indexes take memory, as uploads do
+	end, err := s.lines.uploads.join(c.Context(), c.account.Name) // indexes take memory, as uploads do
 	if err != nil {
 		return nil, err
 	}

@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -26,21 +24,21 @@ func (c crowd) send(ctx context.Context, account, method, path, body string) (st
 
 // The server has no node, so a command that were proposed would end the test.
 func TestAChangeThatFindsItsLineFullLeavesWithItsCaller(t *testing.T) {
-	for line, fill := range map[string]func(*server){
-		"request": func(s *server) { _, _ = s.pending.ofRequest.take(t.Context(), "try", 1, 1) },
-		"analyst": func(s *server) { _, _ = s.pending.ofAnalyst.take(t.Context(), "ann", pendingEach, pendingEach) },
-		"all":     func(s *server) { s.pending.inAll.TryAcquire(pendingInAll) },
+	for line, fill := range map[string]func(*lines, *call){
+		"request": func(l *lines, c *call) { _, _ = l.tries.take(c.Context(), string(c.requestKey()), 1) },
+		"analyst": func(l *lines, c *call) { _, _ = l.changes.take(c.Context(), "ann", changesEach) },
+		"all":     func(l *lines, _ *call) { l.changes.all.TryAcquire(changesInAll) },
 	} {
-		s := &server{}
-		s.pending.inAll = semaphore.NewWeighted(pendingInAll)
-		fill(s)
-		queues := len(s.pending.ofRequest.byName) + len(s.pending.ofAnalyst.byName)
 		synctest.Test(t, func(t *testing.T) {
-			ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
+			ctx, hangUp := context.WithTimeout(t.Context(), longestInLine/2)
 			defer hangUp()
+			s := &server{lines: newLines()}
 			c := &call{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), account: &schema.Account{Name: "ann"}}
-			_, err := s.commit(c, &schema.Command{Origin: c.origin([]byte("try"))})
-			if left := len(s.pending.ofRequest.byName) + len(s.pending.ofAnalyst.byName); !errors.Is(err, context.DeadlineExceeded) || left != queues {
+			c.Header.Set(client.RequestHeader, "try")
+			fill(s.lines, c)
+			queues := len(s.lines.tries.byName) + len(s.lines.changes.byName)
+			_, err := s.commit(c, &schema.Command{Origin: c.origin(c.requestKey())})
+			if left := len(s.lines.tries.byName) + len(s.lines.changes.byName); !errors.Is(err, context.DeadlineExceeded) || left != queues {
 				t.Errorf("behind the line of %s: got %v, and %d queues have become %d", line, err, queues, left)
 			}
 		})
@@ -49,7 +47,7 @@ func TestAChangeThatFindsItsLineFullLeavesWithItsCaller(t *testing.T) {
 
 func TestAnAnalystsEditHoldsUpOnlyTheirOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, got := &server{}, ""
+		s, got := &server{lines: newLines()}, ""
 		for _, account := range []*schema.Account{{Name: "ann"}, {Name: "ann"}, {Name: "bob"}, {Name: "op", Role: schema.Role_ROLE_OPERATOR}, {Name: "deputy", Role: schema.Role_ROLE_OPERATOR}} {
 			ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
 			_, err := s.beginEdit(&call{Request: httptest.NewRequestWithContext(ctx, http.MethodPatch, "/", nil), account: account})

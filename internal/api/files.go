@@ -35,7 +35,7 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		return blob, err
 	}
 	defer end()
-	blob.Hash, blob.Size, err = s.filesFor(c).PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
+	blob.Hash, blob.Size, err = s.filesFor(c).PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(nil, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
 	}
@@ -53,7 +53,7 @@ func (s *server) beginUpload(c *call) (end func(), err error) {
 	if err := s.checkRoomForUpload(c, uint64(max(c.ContentLength, 0))); err != nil {
 		return nil, err
 	}
-	return s.limits.beginUpload(c.account.Name)
+	return s.lines.uploads.join(c.Context(), c.account.Name)
 }
 
 func (s *server) checkRoomForUpload(c *call, bytes uint64) error {

@@ -20,7 +20,7 @@ import (
 var (
 	errNoToken  = refuse(http.StatusUnauthorized, "this needs a token, sent as \"Authorization: Bearer TOKEN\"")
 	errBadToken = refuse(http.StatusUnauthorized, "the pool does not know this token: it is wrong, or was revoked")
-	errTooFast  = refuse(http.StatusTooManyRequests, "too many requests: slow down")
+	errTooFast  = busy("too many requests: slow down")
 	errDoubted  = refuse(http.StatusServiceUnavailable, "the coordinators' states differ, and no majority shows which is right: an operator must see `tidepool doctor`")
 )
 
@@ -71,8 +71,8 @@ func (s *server) admit(c *call) error {
 		account = c.credentials.account(l).CloneVT()
 		return nil
 	})
-	// Receipts come first: a rollback may have taken their holder's account too.
-	if err == nil && halted == "" {
+	// Receipts come first: a rollback may have taken their holder's account too. A call that passes again has shown them.
+	if err == nil && halted == "" && c.account == nil {
 		shown = promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys(), retiredKeys)
 		lost, err = s.findLost(shown, account != nil)
 	}
@@ -91,7 +91,7 @@ func (s *server) admit(c *call) error {
 		s.limits.know(tokenHash)
 	}
 	c.account = account
-	c.response.Header().Set(client.OnceHeader, "yes")
+	c.header.Set(client.OnceHeader, "yes")
 	if c.rights&operators == 0 && s.node.Replica().Doubted() {
 		return errDoubted
 	}
@@ -142,9 +142,9 @@ func sessionAccount(l *ledger.Ledger, cookie string, now time.Time) *schema.Acco
 func (c *call) setSession(value string, maxAge int, inFolder bool) {
 	cookie := &http.Cookie{Name: sessionCookie, Value: value, MaxAge: maxAge, HttpOnly: true, Secure: true, SameSite: http.SameSiteStrictMode}
 	if inFolder {
-		folder.Confine(cookie, c.Request, c.response.Header())
+		folder.Confine(cookie, c.Request, c.header)
 	}
-	http.SetCookie(c.response, cookie)
+	c.header.Add("Set-Cookie", cookie.String())
 }
 
 func (s *server) signIn(c *call) (any, error) {

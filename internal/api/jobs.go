@@ -16,12 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// maxWaitSeconds ends a long poll before a proxy would.
-const maxWaitSeconds = 50
-
-// setPoll is how often a long poll looks at a set, whose state follows from all its jobs.
-const setPoll = time.Second
-
 var states = map[schema.State]client.State{
 	schema.State_STATE_RUNNING:   client.Running,
 	schema.State_STATE_SEALED:    client.Sealed,
@@ -50,13 +44,17 @@ type snapshot struct {
 
 // readJob returns a job or a set that the caller may read. Another's gets the same answer as one that never existed.
 func (s *server) readJob(c *call, name string) (snapshot, error) {
+	endLook, err := s.beginLook(c)
+	if err != nil {
+		return snapshot{}, err
+	}
 	var recalled []recollection
 	var gists []ledger.Gist
 	job, err := readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (job snapshot, _ error) {
 		id, err := ledger.ParseJobName(name)
 		switch j := l.Job(id); {
 		case err == nil && maySee(c.account.Name, l.Set(id)):
-			job, recalled = s.snapshotOfSet(l, d, l.Set(id), c.account.Name)
+			job, recalled = s.snapshotOfSet(l, d, l.Set(id), c.account.Name, c.Method == http.MethodGet && c.isOn("brief"))
 		case err == nil && mayRead(c.account.Name, j):
 			job = snapshot{id, s.viewJob(l, l.Groups(), j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}
 			recalled = append(recalled, recall(j, job.view))
@@ -70,7 +68,9 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		}
 		return job, nil
 	})
-	return job, cmp.Or(err, s.checkMemory(gists, recalled...))
+	err = cmp.Or(err, s.checkSeals(recalled...))
+	endLook()
+	return job, cmp.Or(err, s.checkGists(gists))
 }
 
 func mayReadID(l *ledger.Ledger, analyst string, id uint64) bool {
@@ -233,46 +233,6 @@ func hideSource(l *ledger.Ledger, reader, message string) string {
 		}
 	}
 	return message
-}
-
-// getJob holds its answer for up to "wait" seconds, until the job ends.
-func (s *server) getJob(c *call) (any, error) {
-	seconds, err := c.number("wait", maxWaitSeconds)
-	if err != nil {
-		return nil, err
-	}
-	id, _ := ledger.ParseJobName(c.PathValue("job"))
-	timeout := time.After(time.Duration(seconds * float64(time.Second)))
-	for waiting := seconds > 0; ; {
-		// Asked for before the read, so that a change between the two is not missed.
-		var changed <-chan struct{}
-		if waiting {
-			changed = s.node.Changed(id)
-		}
-		job, err := s.namedJobOrSet(c)
-		if err != nil {
-			return nil, err
-		}
-		var poll <-chan time.Time
-		if job.view.Members != nil {
-			poll = time.After(setPoll)
-		}
-		if !waiting || job.view.State.Ended() {
-			return s.withReceipt(job), nil
-		}
-		select {
-		case <-changed:
-		case <-poll:
-		case <-timeout:
-			waiting = false
-		case <-c.Context().Done():
-			return nil, c.Context().Err()
-		}
-		// Meanwhile this node may have been deposed, or the token revoked.
-		if err := s.admit(c); err != nil {
-			return nil, err
-		}
-	}
 }
 
 func (s *server) getContract(c *call) (any, error) {

@@ -24,8 +24,6 @@ const (
 	addressRate = 200
 	// addressBuckets bounds memory however many addresses call. Those that collide share a limit.
 	addressBuckets = 1024
-	// maxUploads bounds one analyst's uploads under way, each of which holds buffers.
-	maxUploads = 8
 )
 
 // limits keeps one caller from taking the leader's time from the rest. A flood
@@ -33,7 +31,6 @@ const (
 type limits struct {
 	seed      maphash.Seed
 	addresses [addressBuckets]*rate.Limiter
-	uploads   turns
 
 	mu     sync.Mutex
 	tokens map[contract.Hash]*rate.Limiter
@@ -81,11 +78,6 @@ func addressOf(r *http.Request) string {
 	return host
 }
 
-// beginUpload takes one of the analyst's turns, until end is called.
-func (l *limits) beginUpload(analyst string) (end func(), err error) {
-	return l.uploads.takeOr(refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads), analyst, maxUploads)
-}
-
 // A request that reads a job's outputs holds them in memory until its answer has been made: about
 // three times their encoded size, at its peak. So requests for large ones wait for their turns.
 const (
@@ -99,17 +91,17 @@ const (
 
 type readingRoom struct {
 	all, aside *semaphore.Weighted
-	analysts   turns
+	analysts   line
 }
 
 func newReadingRoom() *readingRoom {
-	return &readingRoom{all: semaphore.NewWeighted(readingBytes), aside: semaphore.NewWeighted(asideBytes)}
+	return &readingRoom{all: semaphore.NewWeighted(readingBytes), aside: semaphore.NewWeighted(asideBytes), analysts: line{each: readingBytes / 2}}
 }
 
 // enter waits until there is room for outputs of some size.
 func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (leave func(), err error) {
 	bytes = min(bytes, readingBytes/2)
-	releaseOwn, err := r.analysts.take(ctx, analyst, bytes, readingBytes/2)
+	releaseOwn, err := r.analysts.take(ctx, analyst, bytes)
 	if err != nil {
 		return nil, err
 	}

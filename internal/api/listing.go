@@ -142,6 +142,10 @@ func (s *server) listJobs(c *call) (any, error) {
 	if err != nil {
 		return list, err
 	}
+	endLook, err := s.beginLook(c)
+	if err != nil {
+		return nil, err
+	}
 	var recalled []recollection
 	var gists []ledger.Gist
 	var next string
@@ -174,5 +178,7 @@ func (s *server) listJobs(c *call) (any, error) {
 			return list.Next == ""
 		})
 	})
-	return list, cmp.Or(err, outrun, s.checkMemory(gists, recalled...))
+	err = cmp.Or(err, outrun, s.checkSeals(recalled...))
+	endLook()
+	return list, cmp.Or(err, s.checkGists(gists))
 }

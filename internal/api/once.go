@@ -124,13 +124,13 @@ func (s *server) answerRepeat(c *call, r repeat) (any, error) {
 	return job, err
 }
 
-// once does a deed that is no command of the ledger, unless another copy of its request has had its answer.
+// once does an operator's deed that is no command of the ledger, unless another copy of its request has had its answer.
 func (s *server) once(c *call, deed func() error) error {
 	key := c.requestKey()
 	if key == nil {
 		return deed()
 	}
-	release, err := s.deeds.take(c.Context(), string(key), 1, 1)
+	release, err := s.lines.tries.join(c.Context(), string(key))
 	if err != nil {
 		return err
 	}

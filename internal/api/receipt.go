@@ -172,7 +172,7 @@ func (s *server) giveChangeReceipt(c *call) {
 		return changeReceiptFor(l), nil
 	})
 	if err == nil && r.Index != 0 {
-		c.response.Header().Set(client.ReceiptHeader, s.sign(r))
+		c.header.Set(client.ReceiptHeader, s.sign(r))
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *server) getReport(c *call) (any, error) {
 	} else if !job.view.HasReport {
 		return nil, refuse(http.StatusNotFound, "%s %s has no report", job.view.Noun(), job.view.ID)
 	}
-	c.response.Header().Set("Content-Security-Policy", reportPolicy)
+	c.header.Set("Content-Security-Policy", reportPolicy)
 	own, shown := job.view.Analyst == c.account.Name, contract.Hash(job.record.Settings.Report)
 	if private := job.record.Settings.PrivateReport; own && private != nil {
 		shown = contract.Hash(private)

@@ -67,7 +67,7 @@ func (s *server) writeError(w http.ResponseWriter, err error) {
 	refusal := s.refusalFor(err)
 	switch refusal.Status {
 	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", strconv.Itoa(max(int(refusal.RetryAfter), 1)))
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}

@@ -21,13 +21,16 @@ type route struct {
 // A handler returns what to send as JSON, or a [download].
 type handler = func(*server, *call) (any, error)
 
-// withBody gives a handler the request's JSON.
+// withBody gives a handler the request's JSON, and its turn to make a change. A slow body keeps no turn from others.
 func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
 	return func(s *server, c *call) (any, error) {
 		var body T
 		stop := c.showLife() // a long body takes seconds on a slow link
 		err := c.decode(maxJSONBytes, &body)
 		if stop(); err != nil {
+			return nil, err
+		}
+		if err := s.beginChange(c); err != nil {
 			return nil, err
 		}
 		return serve(s, c, body)
@@ -37,6 +40,11 @@ func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
 // ofOwnJob gives a handler the job or set in the request's path, if the caller may change it.
 func ofOwnJob(serve func(*server, *call, snapshot) (any, error)) handler {
 	return func(s *server, c *call) (any, error) {
+		if c.Method == http.MethodPost || c.Method == http.MethodDelete {
+			if err := s.beginChange(c); err != nil {
+				return nil, err
+			}
+		}
 		job, err := s.ownJob(c)
 		if err != nil {
 			return nil, err

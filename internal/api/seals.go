@@ -93,7 +93,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	if check.TwoVoteShards != nil {
 		check.TwoVoteSignature = ed25519.Sign(s.SigningKey, check.TwoVoteStatement())
 	}
-	return check, cmp.Or(err, s.checkMemory(gists, recalled))
+	return check, cmp.Or(err, s.checkSeals(recalled), s.checkGists(gists))
 }
 
 func viewDispute(l *ledger.Ledger, j *ledger.Job, reader string) *client.Dispute {

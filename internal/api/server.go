@@ -11,10 +11,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -60,16 +59,10 @@ type server struct {
 	spools      spools
 	arrivals    arrivals
 	submitters  submitters
-	editing     turns
-	// pending has the turns of the commands that await their commit.
-	pending struct {
-		ofRequest, ofAnalyst turns
-		inAll                *semaphore.Weighted
-	}
+	lines       *lines
+	waiters     waiters
 	// calls has each *call that is under way as a key.
 	calls sync.Map
-	// deeds keeps the copies of one request apart.
-	deeds turns
 	// changes is rung after each command.
 	changes        bell
 	laterOperators laterOperators
@@ -81,11 +74,10 @@ type server struct {
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath] and [peer.RevocationsPath].
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
-	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
+	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits(), lines: newLines()}
 	s.arrivals.requests = map[*room.Request]string{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
-	s.pending.inAll = semaphore.NewWeighted(pendingInAll)
 	s.reading = newReadingRoom()
 	s.spools.folder, s.spools.limit = options.SpoolFolder, s.spoolBytes
 	go s.keepSampling(ctx)
@@ -116,33 +108,13 @@ func (s *server) handler(route route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, end := context.WithCancelCause(r.Context())
 		defer end(nil)
-		c := &call{Request: r.WithContext(ctx), response: w, rights: route.rights, end: end, credentials: credentialsOf(r)}
+		c := &call{Request: r.WithContext(ctx), response: w, rights: route.rights, end: end, credentials: credentialsOf(r), header: http.Header{}}
 		c.Body = guardedBody{r.Body, c}
 		s.calls.Store(c, nil) // before the gate, so that no revocation falls between the two
 		defer s.calls.Delete(c)
 		defer c.releaseOutputs()
-		var answer any
-		err := s.admit(c)
-		if err == nil {
-			err = c.checkQuery()
-		}
-		if err == nil {
-			answer, err = route.serve(s, c)
-			err = s.closeRequest(c, err)
-		}
-		if repeated, ok := errors.AsType[repeat](err); ok {
-			answer, err = s.answerRepeat(c, repeated)
-		}
-		if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
-			err = revoked
-		}
-		if c.changed && err == nil {
-			s.giveChangeReceipt(c)
-			s.awaitWitnesses(c)
-		}
-		if c.changed && errors.Is(err, replica.ErrNotLeader) {
-			err = replica.ErrUnknown // the change was made, and only its answer is lost
-		}
+		answer, err := s.answer(c, route)
+		maps.Copy(w.Header(), c.header)
 		if err != nil {
 			s.writeError(w, err)
 		} else if file, ok := answer.(download); ok {
@@ -151,4 +123,32 @@ func (s *server) handler(route route) http.Handler {
 			writeJSON(w, http.StatusOK, answer)
 		}
 	})
+}
+
+// answer does all but send it.
+func (s *server) answer(c *call, route route) (answer any, err error) {
+	c.stopBusyLife = s.showLifeWhileBusy(c)
+	defer func() { c.stopBusyLife() }()
+	defer c.endChange()
+	if err = s.admit(c); err == nil {
+		err = c.checkQuery()
+	}
+	if err == nil {
+		answer, err = route.serve(s, c)
+		err = s.closeRequest(c, err)
+	}
+	if repeated, ok := errors.AsType[repeat](err); ok {
+		answer, err = s.answerRepeat(c, repeated)
+	}
+	if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
+		err = revoked
+	}
+	if c.changed && err == nil {
+		s.giveChangeReceipt(c)
+		s.awaitWitnesses(c)
+	}
+	if c.changed && errors.Is(err, replica.ErrNotLeader) {
+		err = replica.ErrUnknown // the change was made, and only its answer is lost
+	}
+	return answer, err
 }

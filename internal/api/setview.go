@@ -154,8 +154,8 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 	}
 }
 
-// snapshotOfSet stands in for a job's, with a record that has only its settings.
-func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *ledger.Set, reader string) (snapshot, []recollection) {
+// snapshotOfSet stands in for a job's, with a record that has only its settings. A brief one lists the set's jobs only once it has ended.
+func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *ledger.Set, reader string, brief bool) (snapshot, []recollection) {
 	v := newSetView(set, reader)
 	row, settings := s.viewSet(l, d, v), &schema.Settings{}
 	if mayReadWhole(reader, set) {
@@ -174,6 +174,8 @@ func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *le
 		}
 		return views
 	}
-	row.Members.Jobs, row.Members.Earlier = views(v.current), views(v.earlier)
+	if !brief || row.State.Ended() {
+		row.Members.Jobs, row.Members.Earlier = views(v.current), views(v.earlier)
+	}
 	return snapshot{id: set.ID(), view: row, record: &schema.Job{Settings: settings}}, recalled
 }

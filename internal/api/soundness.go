@@ -37,14 +37,19 @@ func (r recollection) sound() bool {
 	return err == nil && seal.Job == ledger.JobName(r.job) && seal.Contract == r.contract && seal.Result == r.result
 }
 
-// checkMemory is slow, so it must not run under the ledger's lock.
-func (s *server) checkMemory(gists []ledger.Gist, recalled ...recollection) error {
+// checkSeals is slow, so it must not run under the ledger's lock.
+func (s *server) checkSeals(recalled ...recollection) error {
 	for _, r := range recalled {
 		if !r.sound() {
 			s.node.CompareJob(r.job)
 			return errMisremembered
 		}
 	}
+	return nil
+}
+
+// checkGists may wait a second for a slow follower, so its caller must not keep a turn to look.
+func (s *server) checkGists(gists []ledger.Gist) error {
 	if s.others.Contradict(gists) {
 		return errContradicted
 	}

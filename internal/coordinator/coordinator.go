@@ -229,14 +229,9 @@ func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) erro
 	return cmp.Or(unreadable, err)
 }
 
-// Changed returns a channel that is closed when the job's state or settings next
-// change, or this coordinator stops leading. Get it before reading the job. It is nil if the job has ended for good.
+// Changed returns a channel that is closed when a job's state or settings next change, when a set may have ended, or when this
+// coordinator stops leading. Call it only from inside [Coordinator.Peek], and only for what has yet to end, or nothing would forget the channel.
 func (c *Coordinator) Changed(job uint64) <-chan struct{} {
-	c.mu.lockAhead()
-	defer c.mu.unlockAhead()
-	if !c.core.ledger.IsOpen(job) {
-		return nil // nobody waits for this job, and nothing would ever forget its channel
-	}
 	if c.watchers[job] == nil {
 		c.watchers[job] = make(chan struct{})
 	}

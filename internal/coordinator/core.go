@@ -62,7 +62,7 @@ type CoreConfig struct {
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 
-	// OnChange, if set, is called when a job's state or settings change.
+	// OnChange, if set, is called when a job's state or settings change, and when a set may have ended.
 	OnChange func(job uint64)
 	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.
 	OnVotes func(count int, waited time.Duration)
@@ -231,6 +231,9 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if c.config.OnChange != nil {
 		for _, j := range outcome.Changed {
 			c.config.OnChange(j.ID())
+		}
+		for _, set := range c.ledger.IdleSets(outcome) {
+			c.config.OnChange(set)
 		}
 	}
 	if compare, asked := command.Op.(*schema.Command_Compare); asked {

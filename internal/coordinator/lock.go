@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,17 +11,23 @@ import (
 // A timedLock is a mutex that records how long each holder keeps it. The
 // sum says how near the leader is to its limit, and the largest how long a request can wait.
 //
-// It has a short queue for requests. On a busy leader every gateway's link, the log and the
-// ticks all wait for their turns, and a request would wait for one step of each. So requests take
-// the reading side of a [sync.RWMutex], which lets all of them in after the stepper's turn,
-// and then lets its next turn in. They still go one at a time, since a request may fill a cache.
+// It has a short queue for requests. On a busy leader every gateway's link, the log and the ticks all wait for
+// their turns, and a request would wait for one step of each. So requests take the reading side of a [sync.RWMutex],
+// which lets them in after the stepper's turn. They go one at a time, since a request may fill a cache, and each
+// passes that side on to the next. But votes come first: the requests' turn ends once it has had its share.
 type timedLock struct {
 	turns    sync.RWMutex
 	requests sync.Mutex
-	since    time.Time
-	total    time.Duration // of all earlier holders
-	held     prometheus.Observer
+	waiting  atomic.Int32 // for requests
+	// requestsUntil is zero unless they have the reading side.
+	requestsUntil time.Time
+	since         time.Time
+	total         time.Duration // of all earlier holders
+	held          prometheus.Observer
 }
+
+// leastRequestsTurn is enough for hundreds of small reads.
+const leastRequestsTurn = 2 * time.Millisecond
 
 func (l *timedLock) Lock() {
 	l.turns.Lock()
@@ -35,16 +42,24 @@ func (l *timedLock) Unlock() {
 }
 
 func (l *timedLock) lockAhead() {
-	l.turns.RLock()
+	l.waiting.Add(1)
 	l.requests.Lock()
+	l.waiting.Add(-1)
+	if asked := time.Now(); l.requestsUntil.IsZero() {
+		l.turns.RLock()
+		l.requestsUntil = time.Now().Add(max(time.Since(asked)/stepsShare, leastRequestsTurn))
+	}
 	l.since = time.Now()
 }
 
 func (l *timedLock) unlockAhead() {
 	held := time.Since(l.since)
 	l.total += held
+	if l.waiting.Load() == 0 || time.Now().After(l.requestsUntil) {
+		l.requestsUntil = time.Time{}
+		l.turns.RUnlock()
+	}
 	l.requests.Unlock()
-	l.turns.RUnlock()
 	l.held.Observe(held.Seconds())
 }
 

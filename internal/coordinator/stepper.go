@@ -101,8 +101,8 @@ func (s *stepper) serve(done <-chan struct{}) {
 	}
 }
 
-// takeTurn takes one step, and more if others have kept the lock from it. All waiting requests go between
-// two turns. With one step in each, a thousand clients who wait for their jobs would starve those very jobs.
+// takeTurn takes one step, and more if others have kept the lock from it. Requests go between
+// two turns. With one step in each, a crowd of clients who ask about their jobs would starve those very jobs.
 func (s *stepper) takeTurn(done <-chan struct{}) {
 	asked := time.Now()
 	s.take(func() {

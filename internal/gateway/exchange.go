@@ -24,6 +24,8 @@ type exchange struct {
 	bodyEnded atomic.Bool
 	// showedLife is set once an interim 102 has been sent.
 	showedLife atomic.Bool
+	// hangUp, if set, closes a tunnel's other side, once its caller has gone.
+	hangUp func()
 
 	mu sync.Mutex
 	// over keeps a late call from setting a deadline after an abort, or on the connection's next request.
@@ -90,7 +92,11 @@ type exchangeConn struct {
 }
 
 func (c exchangeConn) Read(p []byte) (int, error) {
-	return c.exchange.in.time(func() (int, error) { return c.Conn.Read(p) })
+	n, err := c.exchange.in.time(func() (int, error) { return c.Conn.Read(p) })
+	if err != nil && c.exchange.hangUp != nil { // the proxy would keep both sockets until the leader hangs up too
+		c.exchange.hangUp()
+	}
+	return n, err
 }
 
 func (c exchangeConn) Write(p []byte) (int, error) {

@@ -41,5 +41,5 @@ func (g *Gateway) serveFounding(w http.ResponseWriter, r *http.Request) {
 			status, why = refusal.Status, "the pool has yet to be founded. "+l.name+" says: "+refusal.Reason
 		}
 	}
-	writeRefusal(w, status, why)
+	writeRefusal(w, status, refusal{Reason: why})
 }

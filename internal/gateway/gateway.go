@@ -74,6 +74,7 @@ type Gateway struct {
 
 	connections                           *semaphore.Weighted // agents, whether or not they have proved a key
 	requests, cachedDownloads, longHellos places
+	opening                               opening
 	limits                                limits
 
 	led atomic.Int64 // uptime of the last frame from a leader that it follows

@@ -27,6 +27,11 @@ type leader struct {
 	// ctx ends when the gateway stops following.
 	ctx context.Context
 	end context.CancelFunc
+	// heard is for [leader.whileHeard].
+	heard struct {
+		sync.Mutex
+		ctx context.Context
+	}
 
 	// Guarded by Gateway.mu.
 	queue []*wire.FromGateway

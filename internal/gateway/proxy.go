@@ -11,11 +11,13 @@ import (
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/race"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 	quietPoll = 200 * time.Millisecond
 	// openingAtOnce keeps a crowd's handshakes from slowing the leader's answers.
 	openingAtOnce = 4
+	// mostOpening requests wait for those. Even a busy leader serves them all well within a client's patience.
+	mostOpening = 128
 )
 
 var errNeedsChunks = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
@@ -56,7 +60,8 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	e, r := g.newExchange(w, r)
 	defer e.finish()
 	if !g.requests.take(e, g.limits.requests) {
-		g.refuseRequest(e, false, "the gateway has too many requests under way")
+		_, led := g.Leader()
+		g.refuseCrowd(e, led)
 		return
 	}
 	defer g.requests.leave(e)
@@ -68,11 +73,23 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
+	if g.opening.isCrowded() {
+		g.refuseCrowd(e, true)
+		return
+	}
+	stopOpening := g.opening.begin()
+	defer stopOpening()
+
 	ctx, abort := context.WithCancel(r.Context())
 	defer abort()
-	go abortWithout(ctx, ld, abort)
+	defer context.AfterFunc(ld.whileHeard(), abort)()
+	e.hangUp = abort
 	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected.Store(true)
+		g.opening.lastOpened.Store(int64(uptime()))
+		stopOpening()
+	}})
 	proxy := httputil.ReverseProxy{
 		Transport: g.upstream,
 		Rewrite: func(p *httputil.ProxyRequest) {
@@ -94,7 +111,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if errors.Is(err, errNeedsChunks) {
-				writeRefusal(w, http.StatusHTTPVersionNotSupported, err.Error())
+				writeRefusal(w, http.StatusHTTPVersionNotSupported, refusal{Reason: err.Error()})
 				return
 			}
 			g.doubt(ld.link)
@@ -113,33 +130,71 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.
-func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
-	defer abort()
-	for !ld.link.quiet() {
-		select {
-		case <-time.After(quietPoll):
-		case <-ld.ctx.Done():
-			return
-		case <-ctx.Done():
-			return
-		}
+// opening counts the requests that have yet to get a connection to the leader. It is safe for concurrent use.
+type opening struct {
+	requests   atomic.Int64
+	lastOpened atomic.Int64 // uptime
+}
+
+func (o *opening) begin() (end func()) {
+	o.requests.Add(1)
+	return sync.OnceFunc(func() { o.requests.Add(-1) })
+}
+
+// isCrowded is false while no connection opens, since the pool is then out of reach, and not busy.
+func (o *opening) isCrowded() bool {
+	return o.requests.Load() >= mostOpening && uptime()-time.Duration(o.lastOpened.Load()) < time.Second
+}
+
+// whileHeard returns a context that ends when the leader is deposed or falls quiet. All requests share it, since most are long polls.
+func (ld *leader) whileHeard() context.Context {
+	ld.heard.Lock()
+	defer ld.heard.Unlock()
+	if ld.heard.ctx == nil || ld.heard.ctx.Err() != nil {
+		ctx, end := context.WithCancel(ld.ctx)
+		ld.heard.ctx = ctx
+		go func() {
+			defer end()
+			for heard := true; heard; {
+				heard = !ld.link.quiet() && wait.For(ctx, quietPoll)
+			}
+		}()
 	}
+	return ld.heard.ctx
+}
+
+// refuseCrowd has its caller come back later, unless the requests have piled up for lack of a leader.
+func (g *Gateway) refuseCrowd(w http.ResponseWriter, led bool) {
+	const reason = "the gateway has too many requests under way"
+	if !led {
+		g.refuseRequest(w, false, reason)
+		return
+	}
+	g.metrics.refusedRequests.Inc()
+	w.Header().Set("Retry-After", "1")
+	w.Header().Set(ForwardedHeader, "no")
+	writeRefusal(w, http.StatusServiceUnavailable, refusal{Reason: reason, RetryAfter: 1})
 }
 
 func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reason string) {
 	g.metrics.refusedRequests.Inc()
 	w.Header().Set("Retry-After", "1")
 	if maybeForwarded {
-		writeRefusal(w, http.StatusBadGateway, reason)
+		writeRefusal(w, http.StatusBadGateway, refusal{Reason: reason})
 	} else {
 		w.Header().Set(ForwardedHeader, "no")
-		writeRefusal(w, http.StatusServiceUnavailable, reason)
+		writeRefusal(w, http.StatusServiceUnavailable, refusal{Reason: reason})
 	}
 }
 
-func writeRefusal(w http.ResponseWriter, status int, reason string) {
+// A refusal has the form of the API's own.
+type refusal struct {
+	Reason     string `json:"error"`
+	RetryAfter int    `json:"retry_after,omitempty"`
+}
+
+func writeRefusal(w http.ResponseWriter, status int, body refusal) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"error": reason})
+	_ = json.NewEncoder(w).Encode(body)
 }

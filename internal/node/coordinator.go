@@ -149,12 +149,16 @@ func (s *server) withTunnels(identity *pki.Identity, api http.Handler) http.Hand
 			api.ServeHTTP(w, tunnel)
 			return
 		}
+		open, hangUp := context.WithCancel(tunnel.Context())
+		defer hangUp()
 		inside := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// A change whose caller has gone still awaits its commit, and needs no socket for that.
+			defer context.AfterFunc(r.Context(), hangUp)()
 			// The API still needs to know which gateway a request came through, and from what address.
 			r.TLS, r.Header["X-Forwarded-For"] = tunnel.TLS, tunnel.Header["X-Forwarded-For"]
 			api.ServeHTTP(w, r)
 		})}
 		s.limit(inside)
-		identity.ServeTunnel(w, tunnel, inside)
+		identity.ServeTunnel(w, tunnel.WithContext(open), inside)
 	})
 }

@@ -70,7 +70,7 @@ func untilRefused(next http.Handler, check func(r *http.Request, name string) (s
 		defer end()
 		checking.Go(func() {
 			defer end()
-			for wait.For(ctx, revocationPoll) {
+			for wait.For(ctx, wait.NextRound(revocationPoll)) {
 				if _, err := check(r.WithContext(ctx), name); err != nil && ctx.Err() == nil {
 					control := http.NewResponseController(w) // a read or a write heeds no context
 					_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now())

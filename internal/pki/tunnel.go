@@ -58,10 +58,20 @@ func openTunnel(ctx context.Context, toGateways http.RoundTripper, gateway strin
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
-	refusal := struct{ Error string }{string(bytes.TrimSpace(text))}
-	_ = json.Unmarshal(text, &refusal) // a reverse proxy's is not JSON
-	return nil, fmt.Errorf("%.1000q (HTTP %d)", refusal.Error, response.StatusCode)
+	refusal := &TunnelRefusal{status: response.StatusCode, Reason: string(bytes.TrimSpace(text))}
+	_ = json.Unmarshal(text, refusal) // a reverse proxy's is not JSON
+	return nil, refusal
 }
+
+// A TunnelRefusal is a gateway's answer in place of a tunnel.
+type TunnelRefusal struct {
+	status int
+	Reason string `json:"error"`
+	// RetryAfter, in seconds, is set if the pool works, but the gateway has more than it can take.
+	RetryAfter float64 `json:"retry_after"`
+}
+
+func (r *TunnelRefusal) Error() string { return fmt.Sprintf("%.1000q (HTTP %d)", r.Reason, r.status) }
 
 // A streamConn has no addresses or deadlines. A transport ends its requests by closing it.
 type streamConn struct{ io.ReadWriteCloser }

@@ -14,3 +14,11 @@ func For(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+var processStart = time.Now()
+
+// NextRound returns the time until the next multiple of interval, which all of a process's goroutines agree on.
+// Thousands of timers that fire together wake a thread once, and otherwise each would.
+func NextRound(interval time.Duration) time.Duration {
+	return interval - (time.Since(processStart)%interval+interval)%interval // a test's clock may be before the start
+}

@@ -53,6 +53,8 @@ type Outcome struct {
 	NeedValue []int
 	// Changed lists the jobs whose state or settings changed.
 	Changed []*Job
+	// changedSets has the ids of the sets whose own records changed.
+	changedSets []uint64
 	// Reviewed lists the blocks that were counted again, and so may need more votes or none.
 	Reviewed []BlockRef
 	// Caught lists the verdicts that were given.

@@ -88,6 +88,7 @@ func (book *jobBook) holdSet(r *schema.Set) *Set {
 func (book *jobBook) saveSet(s *Set) {
 	if !s.changed {
 		s.changed, book.gists.changedSets = true, append(book.gists.changedSets, s)
+		book.outcome.changedSets = append(book.outcome.changedSets, s.ID())
 	}
 	book.directory.note(s)
 	if s.usedAt = book.checkpoints; !s.unsaved {

@@ -30,3 +30,27 @@ func (s *Set) EndOf(current []*Job) schema.State {
 	}
 	return schema.State_STATE_SEALED
 }
+
+// IdleSets returns the ids of the sets that a command has touched, and in which no job is known to run. Any set that it has ended is among them.
+func (book *jobBook) IdleSets(outcome Outcome) []uint64 {
+	ids := slices.Clone(outcome.changedSets)
+	for _, j := range outcome.Changed {
+		if set := j.record.Order.GetSet(); set != 0 && !j.Running() {
+			ids = append(ids, set)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		s := book.setsByID[id]
+		return s != nil && s.hasRunningJob()
+	})
+}
+
+func (s *Set) hasRunningJob() bool {
+	for _, j := range slices.Backward(s.jobs) { // since the first to be submitted mostly end first
+		if j.Running() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestACallStaysAwayAsLongAsABusyPoolAsksAndLongerEachTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := effort{distance: new(distance), gateways: 1, began: time.Now()}
+		for _, least := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 4 * time.Second} {
+			got, refused := refusal(http.StatusServiceUnavailable, strings.NewReader(`{"error": "busy", "retry_after": 1}`)), time.Now()
+			e.record("gateway", got)
+			e.stayAway(t.Context(), got.stayAway)
+			if away := time.Since(refused); !got.busy || away < least || away > 2*least || !e.mayGoOn(0) {
+				t.Errorf("after %+v it stayed away for %v, want %v or up to twice that. It goes on: %v", got, away, least, e.mayGoOn(0))
+			}
+		}
+		time.Sleep(busyPatience)
+		if e.stayAway(t.Context(), time.Second); e.mayGoOn(0) {
+			t.Error("it never gives up")
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// A client takes two seconds of silence for a frozen gateway. It then hangs up and sends its request again, which costs
+// the leader two handshakes more, and leaves it in doubt about a change. So the leader sends interim answers, if they
+// were asked for, while it has a request in hand.
+const (
+	lifeInterval = 400 * time.Millisecond
+	// heldLifeInterval is for waiting clients, which are many.
+	heldLifeInterval = 1200 * time.Millisecond
+	// longestBusyLife lets silence tell of a request that hangs while the rest of the pool goes on.
+	longestBusyLife = 3 * longestInLine
+)
+
+// showLife sends signs of life until stop is called. It is for work that is known to be long.
+func (c *call) showLife() (stop func()) { return c.showLifeEvery(lifeInterval) }
+
+func (c *call) showLifeEvery(interval time.Duration) (stop func()) {
+	return c.showLifeIf(interval, func() bool { return true })
+}
+
+// showLifeWhileBusy is for a request that would be quick, but for the others ahead of it. It gives a sign only if the pool
+// has got further since the last, so one that has lost its majority or its disk is still given up in time.
+func (s *server) showLifeWhileBusy(c *call) (stop func()) {
+	progress := func() uint64 {
+		if c.Method == http.MethodGet {
+			return s.node.Replica().Status().Applied + s.lines.looks.served.Load()
+		}
+		return s.node.Replica().Status().Applied
+	}
+	began, last := time.Now(), progress()
+	return c.showLifeIf(lifeInterval, func() bool {
+		before := last
+		last = progress()
+		return last != before && time.Since(began) < longestBusyLife
+	})
+}
+
+// showLifeIf asks lives after each interval. Until stop has returned, nothing else may use the response.
+func (c *call) showLifeIf(interval time.Duration, lives func() bool) (stop func()) {
+	if c.Header.Get(client.LifeHeader) == "" {
+		return func() {}
+	}
+	var timer *time.Timer // guarded by c.signing, and nil once stopped
+	c.signing.Lock()
+	defer c.signing.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		c.signing.Lock()
+		defer c.signing.Unlock()
+		if timer == nil {
+			return
+		}
+		if lives() {
+			c.response.WriteHeader(http.StatusProcessing)
+		}
+		timer.Reset(wait.NextRound(interval))
+	})
+	return sync.OnceFunc(func() {
+		c.signing.Lock()
+		defer c.signing.Unlock()
+		timer.Stop()
+		timer = nil
+	})
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func TestWaitersShareOneBudgetAndACrowdSlowsOnlyItsOwnReports(t *testing.T) {
+	var w waiters
+	var leaves []func()
+	add := func(analyst string, reports int) (time.Duration, error) {
+		hold, leave, err := w.add(analyst, reports)
+		if err == nil {
+			leaves = append(leaves, leave)
+		}
+		return hold, err
+	}
+	for count := 1; count <= waitersEach; count++ {
+		hold, err := add("ann", 2)
+		if perSecond := float64(2*count) / hold.Seconds(); err != nil || hold > longestHold || hold < longestHold && perSecond > reportsPerSecond+0.01 {
+			t.Fatalf("each of %d is held for %v: %v", count, hold, err)
+		}
+	}
+	if _, err := add("ann", 1); !isBusy(err) {
+		t.Errorf("one too many got %v", err)
+	}
+	if hold, err := add("bob", 1); err != nil || hold > time.Second/2 {
+		t.Errorf("another analyst is held for %v: %v", hold, err)
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if w.reports != 0 || len(w.byAnalyst) > 0 {
+		t.Errorf("%d reports of %v are left", w.reports, w.byAnalyst)
+	}
+}
+
+func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) {
+	const set, first, second = 100, 101, 102
+	c := newCrowd(t, 0, 0, 1)
+	var order *schema.Order
+	_ = c.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { order = l.Job(1).Order().CloneVT(); return nil })
+	do := func(command *schema.Command) { c.doEach(1, func(int) *schema.Command { return command }) }
+	do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{
+		Set: &schema.Set{Id: set, Analyst: "analyst", Kind: schema.SetKind_SET_KIND_SWEEP, Key: "sweep", Places: 2},
+	}}})
+	for id, place := range map[uint64]string{first: "1", second: "2"} {
+		order.Id, order.Set, order.Place = id, set, place
+		do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	}
+	listed := func() int {
+		request, response := httptest.NewRequest(http.MethodGet, client.Prefix+"/jobs/"+ledger.JobName(set)+"?brief=true", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer analyst")
+		c.api.ServeHTTP(response, request)
+		var job client.Job
+		if err := json.NewDecoder(response.Body).Decode(&job); err != nil || job.Members == nil || job.Members.Count != 2 {
+			t.Fatalf("got %+v: %v", job, err)
+		}
+		return len(job.Members.Jobs)
+	}
+	var changed <-chan struct{}
+	_ = c.node.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error { changed = c.node.Changed(set); return nil })
+	woken := func() bool {
+		select {
+		case <-changed:
+			return true
+		default:
+			return false
+		}
+	}
+	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: second}}); woken() || listed() != 0 {
+		t.Errorf("while a job runs: woken is %v, and %d jobs are listed", woken(), listed())
+	}
+	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: first}}); !woken() || listed() != 2 {
+		t.Errorf("at the end: woken is %v, and %d jobs are listed", woken(), listed())
+	}
+}
