@@ -91,6 +91,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
 | | [second-opinions](second-opinions.md) | How is a leader with faulty memory kept from answering wrongly? |
 | The leader's load | [throughput](throughput.md) | What limits durable votes a second? |
+| | [overload](overload.md) | What does a leader do with more requests than it can take? |
 | | [a-crowd-of-calls](a-crowd-of-calls.md) | Why did a thousand waiting clients keep a new leader down? |
 | | [overload](overload.md) | Why did a command time out on a pool that kept working? |
 | | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |

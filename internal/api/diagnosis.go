@@ -31,6 +31,8 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	coordinators, health := viewCoordinators(status), s.node.Health()
 	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
 	gateways := s.heardGateways()
+	thin, troubles := s.node.GatewayTroubles()
+	slices.Sort(thin)
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
@@ -38,9 +40,9 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
+			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways, thin, troubles), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
-			checkEngines(l), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health),
+			checkEngines(l), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health, thin),
 		}}, nil
 	})
 }

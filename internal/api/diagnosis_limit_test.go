@@ -18,6 +18,7 @@ func TestTheDoctorNamesWhatLimitsThePool(t *testing.T) {
 	for _, c := range []struct {
 		load   dispatch.Load
 		health coordinator.Health
+		thin   []string
 		want   string
 	}{
 		{want: "no work: no job"},
@@ -27,10 +28,12 @@ func TestTheDoctorNamesWhatLimitsThePool(t *testing.T) {
 		{load: idle, want: "machines: 10% of the slots are busy, and the others do not suit"},
 		{load: short, want: "the leader's votes:"},
 		{load: busy, health: coordinator.Health{KeepersBehind: true}, want: "keepers:"},
+		{load: busy, health: coordinator.Health{SealingBehind: true}, want: "coordinators:"},
+		{load: busy, thin: []string{"g1"}, want: "links:"},
 		{load: idle, health: hindered, want: "disk: 10%"},
 		{health: coordinator.Health{Disks: room.Disks{Full: true}}, want: "disk: the coordinators' disks are full"},
 	} {
-		if got := checkLimit(c.load, &c.health); !strings.HasPrefix(got.Message, c.want) || got.Severity != client.Fine {
+		if got := checkLimit(c.load, &c.health, c.thin); !strings.HasPrefix(got.Message, c.want) || got.Severity != client.Fine {
 			t.Errorf("got %+v, want %q", got, c.want)
 		}
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -49,12 +50,18 @@ func (s *server) noteKeys(ctx context.Context) error {
 	return err
 }
 
-func checkGateways(l *ledger.Ledger, heard []string) client.Finding {
+func checkGateways(l *ledger.Ledger, heard, thin []string, troubles map[string]string) client.Finding {
 	known := slices.DeleteFunc(slices.Clone(l.Pool().Gateways), func(name string) bool { return slices.Contains(l.Pool().RevokedGateways, name) })
 	silent := slices.DeleteFunc(slices.Clone(known), func(name string) bool { return slices.Contains(heard, name) })
 	if len(silent) > 0 {
 		return finding(client.Warning, "gateways", "the leader does not hear from gateway %s: start it, or if it is retired, run `tidepool pool revoke-gateway %s`",
 			strings.Join(silent, ", "), silent[0])
+	}
+	if len(thin) > 0 {
+		return finding(client.Warning, "gateways", "the leader's link to gateway %s is too thin for its agents' leases and votes", strings.Join(thin, ", "))
+	}
+	if names := slices.Sorted(maps.Keys(troubles)); len(names) > 0 {
+		return finding(client.Warning, "gateways", "gateway %s %s: mend or stop it", strings.Join(names, ", "), troubles[names[0]])
 	}
 	return finding(client.Fine, "gateways", "the leader hears from every gateway that the pool knows, %d in all", len(known))
 }

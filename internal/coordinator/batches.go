@@ -82,7 +82,7 @@ func (r *ballotBox) batchingChores() (chores []*Chore) {
 		switch small, age := b.bytes < r.config.Batching.LeastBytes, now-b.since; {
 		case age < b.wait && b.bytes < batchBytes, small && age < min(smallWaits*b.wait, batchWait):
 			return false
-		case small || !b.job.Open():
+		case small || !b.job.Open() || r.keepers.chores >= mostChores:
 			r.castBatch(b, nil, nil)
 		default:
 			chores = append(chores, r.batchingChore(b))

@@ -54,8 +54,7 @@ type Coordinator struct {
 	health  atomic.Pointer[Health]
 	stepper *stepper
 	entries decodings
-	// links counts the gateways that are linked, for the replica, which may not wait for mu.
-	links atomic.Int64
+	links   *linkHealth
 
 	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
 	removing sync.Mutex
@@ -72,7 +71,7 @@ type Coordinator struct {
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
-	c := &Coordinator{logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
+	c := &Coordinator{links: newLinkHealth(), logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
@@ -89,8 +88,8 @@ func Open(config Config) (*Coordinator, error) {
 	})
 	config.Replica.Version, config.Replica.Halted, config.Replica.Timeline = schema.Version, c.core.halted.Load, c.core.Timeline
 	config.Replica.Claim = func() timeline.Claim { return *c.core.claim.Load() }
-	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
-	config.Replica.Failing = func() error { return c.objects.Failing() }
+	config.Replica.Reached = func() bool { return c.links.count() > 0 && !c.objects.CutOff() }
+	config.Replica.Failing = func() error { return cmp.Or(c.objects.Failing(), c.links.failing()) }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }
 	if config.Bucket != nil {
 		config.Replica.Incomplete = func() bool { return !inventory.BucketFilled() }

@@ -138,7 +138,7 @@ func (r *valueFetcher) cratingChores() (chores []*Chore) {
 			wait = shortestCrateWait
 		}
 		isDue := l.isFull() || now-l.since >= wait || l.shards*lastCrateShare >= j.Unsettled()
-		if len(l.cargoes) > 0 && isDue && r.mayShip(l.cargoes...) {
+		if len(l.cargoes) > 0 && isDue && r.keepers.chores < mostChores && r.mayShip(l.cargoes...) {
 			chores = append(chores, r.crate(l)...)
 		}
 	}

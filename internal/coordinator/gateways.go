@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -21,8 +23,6 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.HangUp()
 	conn.SetReadLimit(wire.MaxLinkFrameBytes)
-	c.links.Add(1)
-	defer c.links.Add(-1)
 
 	wake := make(chan struct{}, 1)
 	var link *Link
@@ -34,6 +34,7 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 			}
 		})
 	})
+	defer c.links.add(link, pki.PeerOf(r).Name)()
 	ctx, end := context.WithCancelCause(r.Context())
 	go func() { end(c.writeLink(ctx, conn, link, wake)) }()
 	go func() { end(c.readLink(conn, link)) }()
@@ -49,11 +50,13 @@ func (c *Coordinator) readLink(conn *socket.Conn, link *Link) error {
 	defer silence.Stop()
 	var receiving sync.WaitGroup
 	var buffer bytes.Buffer
+	var diligence wire.Diligence
 	for {
 		if err := conn.Receive(&buffer, func() { silence.Reset(wire.LinkSilence) }); err != nil {
 			return err
 		}
 		silence.Stop()
+		came := time.Now()
 		// One copy of the frame, which its values then point into.
 		frame := new(wire.FromGateway)
 		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
@@ -61,6 +64,7 @@ func (c *Coordinator) readLink(conn *socket.Conn, link *Link) error {
 		}
 		findings := link.check(nil, frame.Events)
 		receiving.Wait()
+		c.links.hear(link, frame.Pulse, diligence.KeepsUp(came))
 		receiving.Go(func() { c.receive(link, frame, findings) })
 		silence.Reset(wire.LinkSilence)
 	}
@@ -120,11 +124,15 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *socket.Conn, link *Li
 		pacer.Wait(ctx)
 		var frame *wire.ToGateway
 		var closed bool
-		c.locked(func() { frame, closed = link.Take(), link.Closed() })
+		var agents int
+		c.locked(func() {
+			frame, closed, agents = cmp.Or(link.Take(), new(wire.ToGateway)), link.Closed(), len(link.sessions)
+		})
 		if closed {
 			return errLinkClosed
 		}
 		for _, part := range inParts(frame) {
+			part.SentMs = c.links.stamp(link, agents)
 			if err := writeFrame(conn, part); err != nil {
 				return err
 			}

@@ -39,6 +39,8 @@ type Health struct {
 	Disagreement bool
 	// KeepersBehind says that large values have lately had to wait for a keeper.
 	KeepersBehind bool
+	// SealingBehind says that jobs wait to be added up, since the keepers have all the tasks that they may be given.
+	SealingBehind bool
 	// LoggedBytes is the size of all that this coordinator has proposed since it started.
 	LoggedBytes uint64
 }
@@ -82,7 +84,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 	if r.keepersAreFull() && len(r.fetching.arrived) > 0 {
 		r.watch.keepersBehindUntil = now + lately
 	}
-	health.KeepersBehind = now < r.watch.keepersBehindUntil
+	health.KeepersBehind, health.SealingBehind = now < r.watch.keepersBehindUntil, r.keepers.chores >= mostForSealing
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)

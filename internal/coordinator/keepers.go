@@ -26,6 +26,9 @@ const (
 	bytesPerCoreSecond = 30e6
 	// faultInterval is how often one keeper's faults are put in the log.
 	faultInterval = 10 * time.Second
+	// No chore starts while mostChores are under way, of all jobs together, since each takes a connection to two keepers.
+	// Sealing stops sooner, which leaves room for the values that votes wait for.
+	mostChores, mostForSealing = 128, 96
 )
 
 // A keeperPool hands out chores, and keeps the objects that they put from being deleted meanwhile.
@@ -42,6 +45,8 @@ type keepers struct {
 	nextFault    map[string]time.Duration
 	lagsUntil    map[string]time.Duration
 	turn, cores  int
+	// chores counts those that are under way.
+	chores int
 	// shipping counts the chores that each gateway ships parcels for.
 	shipping  map[uint64]int
 	slowUntil map[way]time.Duration
@@ -56,6 +61,7 @@ func newKeepers() keepers {
 
 // book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.
 func (k *keepers) book(chore *Chore, sign int) {
+	k.chores += sign
 	for _, name := range chore.panel.Pick(chore.task.Product, 0) {
 		k.tasks[name] += sign
 	}

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -62,5 +64,45 @@ func TestNoTaskWaitsForAFollowerThatLags(t *testing.T) {
 	}
 	if !asked["c2"] {
 		t.Error("its cores are not used for tasks that need no log")
+	}
+}
+
+func TestSlowKeepersAreGivenOnlySoManyChoresOfAllJobsAndEveryJobGetsItsTurn(t *testing.T) {
+	const jobs = 3 * mostChores
+	r := newRig(t, 1, 1)
+	var health *Health
+	r.core.config.OnHealth = func(h *Health) { health = h }
+	for id := range uint64(jobs - 1) {
+		order := r.job().Order().CloneVT()
+		order.Id = testJob + 1 + id
+		r.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	}
+	r.join(1, 2, 3)
+	var stuck []*Chore
+	for r.now < 30*time.Second {
+		for session := range uint64(3) {
+			for _, lease := range r.inbox(session + 1).Leases {
+				r.reply(session+1, r.answer(lease, 1))
+			}
+		}
+		r.now += TickInterval
+		r.core.Tick()
+		stuck = append(stuck, r.core.Chores()...)
+		r.commit()
+	}
+	if len(stuck) != mostForSealing || !health.SealingBehind {
+		t.Fatalf("%d chores are under way, and the health is %+v", len(stuck), health)
+	}
+	for _, chore := range stuck {
+		chore.Run(r.ask)
+		r.core.FinishChore(chore)
+	}
+	for end := r.now + time.Second; r.now < end; {
+		r.tick()
+	}
+	for id := range uint64(jobs) {
+		if j := r.core.Ledger().Job(testJob + id); !j.Sealed() {
+			t.Fatalf("job %d is %v", j.ID(), j.State())
+		}
 	}
 }

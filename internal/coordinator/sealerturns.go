@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -30,17 +29,21 @@ func (r *sealing) dueSealingChores() (chores []*Chore) {
 		t.press(r.sealers[t.next%len(r.sealers)])
 		t.next = (t.next + 1) % len(r.sealers)
 	}
-	t.pressing = slices.DeleteFunc(t.pressing, func(s *sealer) bool {
+	// Those that have had their turn go last, so that all get one while the keepers are full.
+	for left := len(t.pressing); left > 0 && r.keepers.chores < mostForSealing; left-- {
+		s := t.pressing[0]
+		t.pressing, s.isPressing = t.pressing[1:], false
 		if r.sealerOf[s.job.ID()] != s {
-			return true
+			continue
 		}
 		chores = append(chores, r.sealingChores(s)...)
 		if len(s.merging) > 0 {
 			s.watchUntil = now + mergeWatch
 		}
-		s.isPressing = s.cannotWait(now)
-		return !s.isPressing
-	})
+		if s.cannotWait(now) {
+			t.press(s)
+		}
+	}
 	return chores
 }
 

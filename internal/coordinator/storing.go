@@ -44,7 +44,7 @@ func (r *valueFetcher) storingChores() (chores []*Chore) {
 }
 
 func (r *valueFetcher) keepersAreFull() bool {
-	return r.fetching.storingBytes >= gatherBytes*uint64(max(r.keepers.cores, leastAtOnce))
+	return r.keepers.chores >= mostChores || r.fetching.storingBytes >= gatherBytes*uint64(max(r.keepers.cores, leastAtOnce))
 }
 
 func (r *valueFetcher) storingChore(g *gathering) *Chore {

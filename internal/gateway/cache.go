@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/disk"
@@ -28,7 +30,7 @@ const inUseFor = time.Minute
 // A fetchFunc returns a blob's bytes from an offset on, and how many those are.
 type fetchFunc func(hash contract.Hash, offset int64) (body io.ReadCloser, size int64, err error)
 
-// noRoom says that the disk cannot take a blob of so many bytes.
+// noRoom says that the disk cannot take a blob of so many bytes, since it is full or has failed.
 type noRoom int64
 
 func (noRoom) Error() string { return "the gateway's disk has no room for it" }
@@ -44,6 +46,7 @@ type cache struct {
 	users    *cacheusers.Users
 	fetch    fetchFunc
 	measure  func(dir string) (*disk.UsageStat, error)
+	fault    atomic.Pointer[fs.PathError]
 
 	mu      sync.Mutex
 	entries map[contract.Hash]*entry
@@ -157,9 +160,6 @@ func (c *cache) fill(hash contract.Hash, e *entry, fetch fetchFunc) {
 }
 
 func (c *cache) download(hash contract.Hash, e *entry, fetch fetchFunc) (size int64, err error) {
-	if err := os.MkdirAll(c.dir, 0o700); err != nil {
-		return 0, err
-	}
 	// A new file, since an agent may still be reading the old one.
 	_ = os.Remove(c.path(hash))
 	body, size, err := fetch(hash, 0)
@@ -169,6 +169,20 @@ func (c *cache) download(hash contract.Hash, e *entry, fetch fetchFunc) (size in
 	defer body.Close()
 	if !c.book(e, size) {
 		return 0, noRoom(size)
+	}
+	written, err := c.write(hash, body)
+	if fault, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
+		c.fault.Store(fault)
+		return 0, noRoom(size)
+	} else if err == nil {
+		c.fault.Store(nil)
+	}
+	return written, err
+}
+
+func (c *cache) write(hash contract.Hash, body io.Reader) (size int64, err error) {
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return 0, err
 	}
 	file, err := os.OpenFile(c.path(hash), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -180,6 +194,14 @@ func (c *cache) download(hash contract.Hash, e *entry, fetch fetchFunc) (size in
 		return 0, err
 	}
 	return checkFile(c.path(hash), hash)
+}
+
+// trouble is empty unless the disk has failed the last file that was written.
+func (c *cache) trouble() string {
+	if fault := c.fault.Load(); fault != nil {
+		return fmt.Sprintf("cannot write its cache (%v), so each of its agents' downloads comes from the leader", fault.Err)
+	}
+	return ""
 }
 
 func checkFile(path string, want contract.Hash) (size int64, err error) {

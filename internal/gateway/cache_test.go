@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -53,4 +56,30 @@ func TestTheCacheLeavesItsDiskToOthersAndServesWhatDoesNotFit(t *testing.T) {
 	if c.trim(); diskBytes(c.dir) != 2000 {
 		t.Errorf("it keeps %d bytes that nobody uses, with %d free", diskBytes(c.dir), free())
 	}
+}
+
+func TestACacheWhoseDiskFailsStillServesAndSaysSoUntilItIsMended(t *testing.T) {
+	blob := []byte("a kernel")
+	c, err := openCache(filepath.Join(t.TempDir(), "blobs"), DefaultCacheBytes, fetchFrom(map[contract.Hash][]byte{contract.HashOf(blob): blob}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantServed := func(troubled bool) {
+		t.Helper()
+		file, err := c.open(t.Context(), 1, contract.HashOf(blob))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		if got, _ := io.ReadAll(file); !bytes.Equal(got, blob) || (c.trouble() != "") != troubled {
+			t.Errorf("it gave %q, and says %q", got, c.trouble())
+		}
+	}
+	// A file in the folder's place stops root too.
+	if err := errors.Join(os.Remove(c.dir), os.WriteFile(c.dir, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	wantServed(true)
+	_ = os.Remove(c.dir)
+	wantServed(false)
 }

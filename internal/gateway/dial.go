@@ -124,7 +124,7 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	}
 	defer l.conn.HangUp()
 	l.conn.SetReadLimit(wire.MaxLinkFrameBytes)
-	go l.keepAlive()
+	go g.keepAlive(l)
 	l.close(g.readLink(l))
 	return context.Cause(l.ctx)
 }

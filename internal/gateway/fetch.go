@@ -58,7 +58,7 @@ func (g *Gateway) askForFile(ctx context.Context, path string, offset int64) (_ 
 	return response.Body, max(response.ContentLength, 0), nil
 }
 
-// An uncachedBlob is read from its source each time, since the disk has no room for it. Agents check its hash.
+// An uncachedBlob is read from its source each time, since the disk cannot take it. Agents check its hash.
 type uncachedBlob struct {
 	fetch        fetchFunc
 	hash         contract.Hash

@@ -164,15 +164,21 @@ func (g *Gateway) Run(ctx context.Context) {
 	defer sweep.Stop()
 	trim := time.NewTicker(time.Second)
 	defer trim.Stop()
+	var handedOver time.Time
 	for {
 		select {
 		case <-trim.C:
 			g.confirmLeader()
 			g.cache.trim()
+			if trouble := g.cache.trouble(); trouble != "" && time.Since(handedOver) > handOverPause {
+				g.log.Error("this gateway " + trouble)
+				g.sendAgentsAway("this gateway's disk has failed")
+				handedOver = time.Now()
+			}
 		case <-sweep.C:
 			g.endUnannouncedJobs()
 			if g.isCutOff() {
-				g.sendAgentsAway()
+				g.sendAgentsAway(cutOffReason)
 			}
 		case <-ctx.Done():
 			g.shutDown()
@@ -180,6 +186,9 @@ func (g *Gateway) Run(ctx context.Context) {
 		}
 	}
 }
+
+// A gateway whose disk has failed sends its agents away, but only once in handOverPause. It still serves those that know no other.
+const handOverPause = 10 * time.Minute
 
 // cutOffReason goes with the status 503, on which a reverse proxy tries another gateway.
 const cutOffReason = "this gateway reaches no leading coordinator"
@@ -191,12 +200,12 @@ func (g *Gateway) isCutOff() bool { return g.leaderless() > g.config.CutOffAfter
 // leaderless returns the time since the gateway last heard a leader, or else since it started.
 func (g *Gateway) leaderless() time.Duration { return uptime() - time.Duration(g.led.Load()) }
 
-// sendAgentsAway lets agents look for a gateway that is not cut off.
-func (g *Gateway) sendAgentsAway() {
+// sendAgentsAway lets agents look for another gateway.
+func (g *Gateway) sendAgentsAway(why string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.sessions {
-		s.refuse(wire.Refusal_REASON_BUSY, cutOffReason)
+		s.refuse(wire.Refusal_REASON_BUSY, why)
 	}
 }
 

@@ -35,7 +35,8 @@ type link struct {
 	conn    *socket.Conn
 	ctx     context.Context
 	close   context.CancelCauseFunc
-	heard   atomic.Int64 // uptime
+	heard   atomic.Int64  // uptime
+	echoMs  atomic.Uint64 // as in [wire.Pulse]
 	onTrial atomic.Bool
 	writing sync.Mutex
 
@@ -63,9 +64,9 @@ func (l *link) write(frame []byte) {
 	}
 }
 
-func (l *link) keepAlive() {
+func (g *Gateway) keepAlive(l *link) {
 	for wait.For(l.ctx, wire.LinkHeartbeat/2) {
-		l.write(nil)
+		l.write(marshal(nil, &wire.FromGateway{Pulse: &wire.Pulse{EchoMs: l.echoMs.Load(), Trouble: g.cache.trouble()}}))
 	}
 }
 
@@ -91,6 +92,7 @@ func (g *Gateway) readLink(l *link) error {
 	watchdog := time.AfterFunc(wire.LinkSilence, func() { l.close(errLinkSilent) })
 	defer watchdog.Stop()
 	var buffer bytes.Buffer
+	var diligence wire.Diligence
 	moved := func() {
 		watchdog.Reset(wire.LinkSilence)
 		l.heard.Store(int64(uptime()))
@@ -99,7 +101,7 @@ func (g *Gateway) readLink(l *link) error {
 		if err := l.conn.Receive(&buffer, moved); err != nil {
 			return err
 		}
-		frame := new(wire.ToGateway)
+		frame, came := new(wire.ToGateway), time.Now()
 		if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {
 			return fmt.Errorf("unreadable frame: %w", err)
 		}
@@ -107,6 +109,11 @@ func (g *Gateway) readLink(l *link) error {
 			g.hearLeadership(l, frame.Leadership)
 		}
 		g.hearLeader(l, frame)
+		if diligence.KeepsUp(came) {
+			l.echoMs.Store(frame.SentMs)
+		} else {
+			l.echoMs.Store(0)
+		}
 	}
 }
 

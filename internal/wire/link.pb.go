@@ -35,7 +35,9 @@ type FromGateway struct {
 	Term   uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Every agent that the gateway had when it learnt of this term is attached.
-	Reported      bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	Reported bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	// In each heartbeat, to every coordinator.
+	Pulse         *Pulse `protobuf:"bytes,900,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,67 @@ func (x *FromGateway) GetReported() bool {
 	return false
 }
 
+func (x *FromGateway) GetPulse() *Pulse {
+	if x != nil {
+		return x.Pulse
+	}
+	return nil
+}
+
+type Pulse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sent_ms of the last frame that the gateway has handled, or zero if it is behind with them.
+	EchoMs uint64 `protobuf:"varint,1,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// What keeps the gateway from doing its work well, if anything.
+	Trouble       string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pulse) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Pulse) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's number for an agent's connection. It is never used again.
@@ -110,7 +173,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +185,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +198,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{1}
+	return file_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Event) GetSession() uint64 {
@@ -206,13 +269,15 @@ type ToGateway struct {
 	EndedJobs      []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
 	Shipments      []*Shipment `protobuf:"bytes,50,rep,name=shipments,proto3" json:"shipments,omitempty"`
 	DroppedParcels []uint64    `protobuf:"varint,51,rep,packed,name=dropped_parcels,json=droppedParcels,proto3" json:"dropped_parcels,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By the coordinator's own clock.
+	SentMs        uint64 `protobuf:"varint,900,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
 	*x = ToGateway{}
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +289,7 @@ func (x *ToGateway) String() string {
 func (*ToGateway) ProtoMessage() {}
 
 func (x *ToGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +302,7 @@ func (x *ToGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGateway.ProtoReflect.Descriptor instead.
 func (*ToGateway) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{2}
+	return file_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ToGateway) GetLeadership() *Leadership {
@@ -282,6 +347,13 @@ func (x *ToGateway) GetDroppedParcels() []uint64 {
 	return nil
 }
 
+func (x *ToGateway) GetSentMs() uint64 {
+	if x != nil {
+		return x.SentMs
+	}
+	return 0
+}
+
 type Leadership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Leading bool                   `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -301,7 +373,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +385,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +398,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Leadership) GetLeading() bool {
@@ -392,7 +464,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +476,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +489,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shipment) GetKeeper() string {
@@ -458,7 +530,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +542,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +555,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Delivery) GetSession() uint64 {
@@ -505,11 +577,15 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"s\n" +
+	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"\xa0\x01\n" +
 	"\vFromGateway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.tidepool.wire.EventR\x06events\x12\x1a\n" +
-	"\breported\x18\x03 \x01(\bR\breportedJ\x06\b\xc0\x02\x10\xc1\x02\"\xe2\x02\n" +
+	"\breported\x18\x03 \x01(\bR\breported\x12+\n" +
+	"\x05pulse\x18\x84\a \x01(\v2\x14.tidepool.wire.PulseR\x05pulseJ\x06\b\xc0\x02\x10\xc1\x02\":\n" +
+	"\x05Pulse\x12\x17\n" +
+	"\aecho_ms\x18\x01 \x01(\x04R\x06echoMs\x12\x18\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xe2\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
 	"\x06attach\x18\x02 \x01(\v2\x14.tidepool.wire.HelloR\x06attach\x12\x16\n" +
@@ -518,7 +594,7 @@ const file_link_proto_rawDesc = "" +
 	"\aanswers\x18\x05 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
 	"\breleased\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
 	"\bprogress\x18\a \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\x12,\n" +
-	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xa6\x02\n" +
+	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xc0\x02\n" +
 	"\tToGateway\x129\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x19.tidepool.wire.LeadershipR\n" +
@@ -530,7 +606,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"ended_jobs\x18\x04 \x03(\x06R\tendedJobs\x125\n" +
 	"\tshipments\x182 \x03(\v2\x17.tidepool.wire.ShipmentR\tshipments\x12'\n" +
-	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\xdb\x01\n" +
+	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\x12\x18\n" +
+	"\asent_ms\x18\x84\a \x01(\x04R\x06sentMs\"\xdb\x01\n" +
 	"\n" +
 	"Leadership\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
@@ -561,41 +638,43 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_link_proto_goTypes = []any{
 	(*FromGateway)(nil), // 0: tidepool.wire.FromGateway
-	(*Event)(nil),       // 1: tidepool.wire.Event
-	(*ToGateway)(nil),   // 2: tidepool.wire.ToGateway
-	(*Leadership)(nil),  // 3: tidepool.wire.Leadership
-	(*Shipment)(nil),    // 4: tidepool.wire.Shipment
-	(*Delivery)(nil),    // 5: tidepool.wire.Delivery
-	(*Hello)(nil),       // 6: tidepool.wire.Hello
-	(*Capacity)(nil),    // 7: tidepool.wire.Capacity
-	(*Answer)(nil),      // 8: tidepool.wire.Answer
-	(*Block)(nil),       // 9: tidepool.wire.Block
-	(*Progress)(nil),    // 10: tidepool.wire.Progress
-	(*Piece)(nil),       // 11: tidepool.wire.Piece
-	(*Job)(nil),         // 12: tidepool.wire.Job
-	(*ToAgent)(nil),     // 13: tidepool.wire.ToAgent
+	(*Pulse)(nil),       // 1: tidepool.wire.Pulse
+	(*Event)(nil),       // 2: tidepool.wire.Event
+	(*ToGateway)(nil),   // 3: tidepool.wire.ToGateway
+	(*Leadership)(nil),  // 4: tidepool.wire.Leadership
+	(*Shipment)(nil),    // 5: tidepool.wire.Shipment
+	(*Delivery)(nil),    // 6: tidepool.wire.Delivery
+	(*Hello)(nil),       // 7: tidepool.wire.Hello
+	(*Capacity)(nil),    // 8: tidepool.wire.Capacity
+	(*Answer)(nil),      // 9: tidepool.wire.Answer
+	(*Block)(nil),       // 10: tidepool.wire.Block
+	(*Progress)(nil),    // 11: tidepool.wire.Progress
+	(*Piece)(nil),       // 12: tidepool.wire.Piece
+	(*Job)(nil),         // 13: tidepool.wire.Job
+	(*ToAgent)(nil),     // 14: tidepool.wire.ToAgent
 }
 var file_link_proto_depIdxs = []int32{
-	1,  // 0: tidepool.wire.FromGateway.events:type_name -> tidepool.wire.Event
-	6,  // 1: tidepool.wire.Event.attach:type_name -> tidepool.wire.Hello
-	7,  // 2: tidepool.wire.Event.capacity:type_name -> tidepool.wire.Capacity
-	8,  // 3: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
-	9,  // 4: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
-	10, // 5: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
-	11, // 6: tidepool.wire.Event.pieces:type_name -> tidepool.wire.Piece
-	3,  // 7: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
-	12, // 8: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
-	5,  // 9: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
-	4,  // 10: tidepool.wire.ToGateway.shipments:type_name -> tidepool.wire.Shipment
-	13, // 11: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: tidepool.wire.FromGateway.events:type_name -> tidepool.wire.Event
+	1,  // 1: tidepool.wire.FromGateway.pulse:type_name -> tidepool.wire.Pulse
+	7,  // 2: tidepool.wire.Event.attach:type_name -> tidepool.wire.Hello
+	8,  // 3: tidepool.wire.Event.capacity:type_name -> tidepool.wire.Capacity
+	9,  // 4: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
+	10, // 5: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
+	11, // 6: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
+	12, // 7: tidepool.wire.Event.pieces:type_name -> tidepool.wire.Piece
+	4,  // 8: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
+	13, // 9: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
+	6,  // 10: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
+	5,  // 11: tidepool.wire.ToGateway.shipments:type_name -> tidepool.wire.Shipment
+	14, // 12: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -610,7 +689,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
