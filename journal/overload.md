@@ -1,48 +1,44 @@
-# Where an overload waits
+# Overload
 
-Since changed: catching a liar no longer holds the lock for long. See [long-steps](long-steps.md).
+**Problem.** A leader with more requests than it could take did not slow down, but stopped. Testers, who were models, showed it in four ways, and found two nodes that stayed at a job which they could not do.
 
-## The problem, and how we knew
+## Requests get a share of the lock
 
-With 40,000 agents on the servers' own machine, `tidepool job cancel` once got no answer in 3.6 s. We guessed at one long step under
-the leader's lock: withdrawing 80,000 leases, or a rising quorum. So we logged every hold of that lock over 8 ms.
+Every request that waited went in between two turns of the stepper, and a turn ends after 100 ms. So forty reads of a sweep, of several milliseconds each, left the votes next to nothing. Now the requests' turn ends too: after 2 ms, or a third of what they had waited.
 
-| Holder | Longest | In all, in one run of `tidelab bench calls` |
-|---|---|---|
-| Applying an entry, a cancel included | 73 ms | 4 s |
-| A checkpoint | 131 ms | 2 s |
-| Taking one gateway's frame | 292 ms | 33 s |
+One request for each turn of the stepper would be simpler. But a submission reads the ledger about seven times, and would then wait for a step behind every other request, seven times over.
 
-The guess was wrong. That run offers about 90,000 votes a second, and the machine could take 33,000. An overloaded gateway's frames grow to tens of
-thousands of answers. Four gateways then held the lock in turn, and each entry needed it twice, so the log was applied slowly while it
-filled to its limit of 32 MiB. A command joins the back of that queue. Folded subtrees were not counted towards the limit at all.
+## One kind of line
 
-A rename in the middle of that job reproduced the time-out at once, and is now part of the benchmark.
+`api/lines.go` has one type for all that a request can keep from others: reads of jobs, changes, uploads, edits, and the tries of one change. It replaces three semaphores in front of the commit, and the separate turns for uploads and deeds. A change now takes its turn before its first check, where it used to take it after its last.
 
-## The options
+A line is fair because each analyst has only a few of its turns, and so only a few places in its shared part. A round robin would be fairer still, but the semaphores were there, and a caller can leave them when it hangs up.
 
-| Option | Verdict |
+A client that hears nothing for 2 s hangs up and sends again, which costs the leader two handshakes and leaves the client in doubt. So a request that queues gets signs of life. It gets them only while the log or its line moves, or else a pool with no majority could not be refused in five seconds.
+
+## Waiting clients
+
+| Option | Why, or why not |
 |---|---|
-| Let commands pass votes | Entries in Raft's log cannot be reordered, so votes would need a second queue before it. That is the gateways' job already. Not built. |
-| Stop reading when the oldest entry is too old | A burst is taken in faster than it ages. Not built. |
-| **Take frames 256 events at a time, count every entry, and allow 4 MiB** | The rest waits in the gateways, which slow their agents. |
+| Keep each set's totals up to date | Not built. A set's row also needs the dispatcher's forecast and a follower's opinion, and both go through all its jobs. Its totals differ by reader too. |
+| Stream the news | It needs a new client, and those of 0.7.0 must not stop the pool either. |
+| Share one answer among waiters | It helps only those who wait for the same thing. |
+| **Wake a waiter at the end, and budget the reports of progress** | Built. It bounds the cost of all waiters together, whatever they wait for, and clients of 0.7.0 take the longer holds as they are. |
 
-4 MiB is four times what a disk of 100 MB/s has under way in a commit of 10 ms.
+The budget is 50 reports of one job a second. A set counts as more, by its size. A poll used to build its view twice, and now does so once. New clients also leave out the list of a set's jobs until it ends. The cost is that progress bars move seldom in a crowd, at worst every 30 s.
 
-| `tidelab bench calls`, 13 busy cores, one run each | Before | After |
-|---|---|---|
-| A rename under overload, at worst | no answer in 3.6 s | 0.45 s |
-| Votes a second | 33,200 | 34,200 |
+Each open request also had two timers that fired five times a second, one in the gateway and one in the leader. The gateway's requests now share one, and the leader's fire together.
 
-## What else held the lock
+## Chores
 
-With 130 jobs running, looking for pages to fold took 14% of the leader's time: it read every page of every job, 20 times a second.
-A job now keeps a flag for each page, side by side.
+No chore starts while 128 are under way, and none for sealing while 96 are. A job's step may start a few at once, so the bound can be passed by those. Values that would have been batched go through the log meanwhile. The cost is that chores which hang now hold up other jobs' sealing, once there are 96 of them.
 
-## Left
+## Thin links
 
-- Catching a liar decodes every page that it voted in: about 0.1 s in a job of 2,000,000 shards, and 0.67 s at worst.
-- Sweeps take 15% of the lock on a busy pool, since one job near its end makes them visit the whole fleet often.
-- A job of up to 4,000 shards keeps every shard's value as a subtree, so each value goes through the log twice. Storing it once would
-  change what an entry does, and coordinators of two versions must apply one log alike while they are upgraded in turn.
-  Sixty analysts' small jobs on 40,000 agents therefore need a disk for each coordinator. With all three on one, commits took 1 to 2 s, and small jobs 78 shard times.
+The leader stamps each frame, and the gateway's heartbeat gives the last stamp back. That round trip includes the buffers, in which a thin link's backlog lies. An overloaded leader or gateway makes it long too, and a change of leader would then only add to the load. So a link counts as thin only while both its readers spend most of their time waiting for frames.
+
+If it is a gateway's own link that is thin, the next leader fails too. The rule for [a leader that fails](../docs/storage.md#a-leader-that-fails) then spaces the changes out, up to eight minutes apart.
+
+## A gateway whose disk fails
+
+It already passed on files that did not fit, and now does the same with those that it cannot write. It sends its agents away once, since each of their downloads would come from the leader. It stays ready, and takes back those that return: it may be the only gateway that they can reach. A disk that hangs is not noticed.
