@@ -11,7 +11,6 @@ import (
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +35,6 @@ const (
 	longestFailOver = 5 * time.Second
 	// quietPoll is how often a waiting request looks at its leader's silence.
 	quietPoll = 200 * time.Millisecond
-	// openingAtOnce keeps a crowd's handshakes from slowing the leader's answers.
-	openingAtOnce = 4
-	// mostOpening requests wait for those. Even a busy leader serves them all well within a client's patience.
-	mostOpening = 128
 )
 
 var errNeedsChunks = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
@@ -73,11 +68,11 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	if g.opening.isCrowded() {
+	stopOpening := g.opening.begin(r.RemoteAddr)
+	if stopOpening == nil {
 		g.refuseCrowd(e, true)
 		return
 	}
-	stopOpening := g.opening.begin()
 	defer stopOpening()
 
 	ctx, abort := context.WithCancel(r.Context())
@@ -87,7 +82,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		connected.Store(true)
-		g.opening.lastOpened.Store(int64(uptime()))
+		g.opening.noteOpened()
 		stopOpening()
 	}})
 	proxy := httputil.ReverseProxy{
@@ -128,22 +123,6 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == pki.TunnelPath { // nothing shows whether the requests in it were answered
 		g.doubt(ld.link)
 	}
-}
-
-// opening counts the requests that have yet to get a connection to the leader. It is safe for concurrent use.
-type opening struct {
-	requests   atomic.Int64
-	lastOpened atomic.Int64 // uptime
-}
-
-func (o *opening) begin() (end func()) {
-	o.requests.Add(1)
-	return sync.OnceFunc(func() { o.requests.Add(-1) })
-}
-
-// isCrowded is false while no connection opens, since the pool is then out of reach, and not busy.
-func (o *opening) isCrowded() bool {
-	return o.requests.Load() >= mostOpening && uptime()-time.Duration(o.lastOpened.Load()) < time.Second
 }
 
 // whileHeard returns a context that ends when the leader is deposed or falls quiet. All requests share it, since most are long polls.
