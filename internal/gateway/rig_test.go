@@ -163,7 +163,7 @@ func (l *link) read() {
 		}
 		data.Reset()
 		frame := new(wire.FromGateway)
-		if n, err := data.ReadFrom(body); n == 0 || err != nil || frame.UnmarshalVT(data.Bytes()) != nil {
+		if _, err := data.ReadFrom(body); err != nil || frame.UnmarshalVT(data.Bytes()) != nil || frame.Pulse != nil {
 			continue
 		}
 		select {
