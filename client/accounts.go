@@ -22,10 +22,12 @@ type Account struct {
 	// Share is an analyst's weight when the fleet is divided among those with work.
 	Share float64 `json:"share,omitempty"`
 	// QuotaBytes is the most that an analyst may store, in files, results and running jobs. StoredBytes is how much they do.
-	QuotaBytes  uint64    `json:"quota_bytes,omitempty"`
-	StoredBytes uint64    `json:"stored_bytes,omitempty"`
-	Revoked     bool      `json:"revoked,omitempty"`
-	Created     time.Time `json:"created,omitzero"`
+	QuotaBytes  uint64 `json:"quota_bytes,omitempty"`
+	StoredBytes uint64 `json:"stored_bytes,omitempty"`
+	Revoked     bool   `json:"revoked,omitempty"`
+	// Lapsed says that it is revoked only because a restore or a rollback has ended its token.
+	Lapsed  bool      `json:"lapsed,omitempty"`
+	Created time.Time `json:"created,omitzero"`
 	// Token is shown once, when it is made. The pool keeps only its hash.
 	Token string `json:"token,omitempty"`
 }

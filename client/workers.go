@@ -30,6 +30,8 @@ type Worker struct {
 	Standing Standing  `json:"standing"`
 	// Vouched says that the operator vouches for it, so that it settles disputes.
 	Vouched bool `json:"vouched,omitempty"`
+	// Unconfirmed is what it had before a restore or a rollback, and gets back with [Client.Confirm].
+	Unconfirmed *Unconfirmed `json:"unconfirmed,omitempty"`
 	// Why explains the standing in words.
 	Why             string `json:"why"`
 	ConfirmedShards uint64 `json:"confirmed_shards"`
@@ -43,6 +45,14 @@ type Worker struct {
 	Slots     int     `json:"slots,omitempty"`
 	Version   string  `json:"version,omitempty"`
 	Platform  string  `json:"platform,omitempty"`
+}
+
+// Unconfirmed are the rights of a worker that lost writes may have taken away.
+type Unconfirmed struct {
+	Vouched bool   `json:"vouched,omitempty"`
+	Group   string `json:"group,omitempty"`
+	// Pardoned says that a ban of it had been lifted. It is shut out again meanwhile.
+	Pardoned bool `json:"pardoned,omitempty"`
 }
 
 // A Verdict is a block on which a worker was outvoted.
@@ -125,4 +135,14 @@ func (c *Client) Vouch(ctx context.Context, id uint32) (Worker, error) {
 // Unvouch makes a worker an ordinary volunteer again. Only a ban voids the votes that it has cast.
 func (c *Client) Unvouch(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/vouch", id)})
+}
+
+// UnconfirmedWorkers lists, on one page, those that [Client.Confirm] would give something back.
+func (c *Client) UnconfirmedWorkers(ctx context.Context) (WorkerPage, error) {
+	return call[WorkerPage](ctx, c, request{method: http.MethodGet, path: "/workers/unconfirmed"})
+}
+
+// Confirm gives a worker back what it has [Worker.Unconfirmed].
+func (c *Client) Confirm(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodPut, path: fmt.Sprintf("/workers/%d/confirmation", id)})
 }

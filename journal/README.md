@@ -73,7 +73,8 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
-| | [token-stamps](token-stamps.md) | Which token counts after a restore? |
+| | [token-stamps](token-stamps.md) | Which token counted after a restore in release 0.7.0? |
+| | [lapsing-rights](lapsing-rights.md) | Which rights does a restored pool keep? |
 | | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
 | | [salvage](salvage.md) | How does a restore get the most from damaged sources? |
 | | [what-a-job-needs](what-a-job-needs.md) | What must the pool keep, so that a job can still be checked? |

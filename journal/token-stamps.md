@@ -1,5 +1,7 @@
 # Which token counts after a restore
 
+This is the design of release 0.7.0. [Lapsing rights](lapsing-rights.md) have replaced it.
+
 [The first list of revocations](bugs/restore-revives-revoked-tokens.md) had each account's ended tokens, and counted only in a later epoch. Testers found four holes in it. Three rules replaced that.
 
 1. Each change of a token has a stamp: its date, or one more than the last stamp. The later stamp counts, and a revocation wins a tie.

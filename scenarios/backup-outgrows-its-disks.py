@@ -33,6 +33,7 @@ for host in THREE:
 restored = operator.call("restore", "pool.backup", "--config", etc("c1"), "--data", data("c1"))
 if restored["exit"]:
     verdict(False, f"on an empty disk of the same size: {restored.get('error')}")
+operator.use(restored["token"])
 start_apart(*THREE)
 operator.must("recover", "--config", etc("c1"))
 verdict(all_up(3, 40), "the restored pool has all three coordinators")

@@ -1,5 +1,5 @@
 """Two machines join a confidential group after a backup, and the operator bans one of them by its id. The pool is restored,
-both machines come back by themselves, the honest one first, and the operator repeats the ban as the guide says.
+both machines join again, the honest one first, and the operator repeats the ban as the guide says.
 The ban should hit the same machine, or be refused. With --control, the backup is taken after both have joined."""
 import shutil
 import time
@@ -41,13 +41,15 @@ time.sleep(2)
 for name in ("stolen", "honest", *ALL):  # both laptops are off for the night
     stop(name)
 shutil.rmtree(data("c1"))
-operator.must("restore", "pool.backup", "--config", POOL / "c1", "--data", data("c1"))
+operator.restore("pool.backup", "--config", POOL / "c1", "--data", data("c1"))
 start(*ALL)
 operator.must("recover", "--config", POOL / "c1")
 need(all_up(1), "the restored pool did not start")
+analyst.reissue()
+operator.must("worker", "confirm", "--all")
 for name in ("honest", "stolen"):
-    agent(name, "--slots", 1)
-    until(30, lambda: owner(name).get("connected"))
+    agent(name, "--slots", 1, "--invitation", operator.must("invite", "create", name, "--group", "secret")["invitation"])
+    need(until(30, lambda: owner(name).get("connected") or owner(name).get("standing") == "banned"), f"{name} did not come back")
 answer = operator.call("worker", "ban", banned)
 if answer["exit"]:
     verdict(True, f"the repeated ban was refused: {answer.get('error')}")

@@ -1,5 +1,6 @@
 """A pool is restored on a host whose clock is ten hours ahead (only `restore` and `recover` see that clock, through ptrace; needs cc). A job is sealed, the keys
 are replaced, and the coordinators go back to copies from before the seal. The analyst's receipt should halt the pool. With --control the clock is right."""
+import json
 import shutil
 
 from harness.accounts import analyst, operator
@@ -11,17 +12,19 @@ from harness.script import CONTROL, POOL, WORK, need, stop, until, verdict
 from harness.status import all_up, complaints
 
 new_pool()
-WORDS = [operator.must("invite", "create", f"owner{i}")["invitation"] for i in range(3)]
 operator.must("backup", "pool.backup")
 for name in THREE:
     stop(name)
     shutil.rmtree(data(name))
-done = with_clock_ahead(0 if CONTROL else 36000, "restore", WORK / "pool.backup", "--config", POOL / "c1", "--data", data("c1"))
+done = with_clock_ahead(0 if CONTROL else 36000, "restore", WORK / "pool.backup", "--config", POOL / "c1", "--data", data("c1"), "--json")
 need(done.returncode == 0, f"restore: {done}")
+operator.use(json.loads(done.stdout)["token"])
 start(*THREE)
 done = with_clock_ahead(0 if CONTROL else 36000, "recover", "--config", POOL / "c1")
 need(done.returncode == 0, f"recover: {done}")
 need(all_up(3), "the restore does not serve")
+analyst.reissue()
+WORDS = [operator.must("invite", "create", f"owner{i}")["invitation"] for i in range(3)]
 first = analyst.must("submit", integer_job("a", shards=8))["job"]
 for name in THREE:
     stop(name)

@@ -12,7 +12,7 @@ def restore_on_a_new_host() -> None:
     stop("c1")
     shutil.rmtree(data("c1"))
     shutil.rmtree(etc("c1"))
-    operator.must("restore", "pool.backup", "--config", etc("c1"), "--data", data("c1"))
+    operator.restore("pool.backup", "--config", etc("c1"), "--data", data("c1"))
     start("c1")
     operator.insist("recover", "--config", etc("c1"), "--data", data("c1"))
 

@@ -32,6 +32,7 @@ for name in ALL:
 restored = operator.call("restore", "pool.backup", "--config", POOL / "c4", "--data", data("c4"))
 if restored["exit"]:
     verdict(True, f"the restore was refused: {restored.get('error')}")
+operator.use(restored["token"])
 for name in ["c4", "c1", "c2", "c3", "c5"] if CONTROL else ALL:
     start(name)
     time.sleep(1)
@@ -42,6 +43,7 @@ if not all_up(5, 30):
     wrong.append(f"the pool that answers has only {[c['name'] for c in operator.call('pool', 'status').get('coordinators', [])]}")
 if (state := operator.call("check-seal", "old.zip").get("state")) != "stands":
     wrong.append(f"check-seal gives a signed {state!r} for the job in the backup")
+analyst.reissue()
 if why := analyst.call("status", old["job"]).get("error"):
     wrong.append(f"its analyst is told {why!r}")
 if wrong:

@@ -10,7 +10,7 @@ from harness.jobs import integer_job
 from harness.machines import agent, join
 from harness.nodes import data, new_pool, start
 from harness.script import CONTROL, POOL, need, stop, until, verdict
-from harness.status import all_up, workers
+from harness.status import agent_status, all_up, workers
 
 new_pool(["c1"])
 alice, bob = operator.must("invite", "create", "alice", "--uses", 2)["invitation"], operator.must("invite", "create", "bob")["invitation"]
@@ -35,12 +35,14 @@ need(list(workers().values())[2]["owner"] == "alice", "the group's invitation ch
 
 stop("c1")
 shutil.rmtree(data("c1"))
-operator.must("restore", "pool.backup", "--config", POOL / "c1", "--data", data("c1"))
+operator.restore("pool.backup", "--config", POOL / "c1", "--data", data("c1"))
 start("c1")
 operator.must("recover", "--config", POOL / "c1")
 need(all_up(1), "the restored pool did not start")
+analyst.reissue()
 agent("alice2")
-connected(3, 40)
+need(until(40, lambda: "join" in agent_status("alice2").get("why", "") or connected(3, 0)), "the machine neither came back nor says that it must join again")
+need(connected(2, 40) or connected(3, 0), "the first two machines did not come back")
 owners = [w["owner"] for w in workers().values()]
 path = integer_job("job")
 path.write_text('assurance = "strict"\n' + path.read_text())

@@ -25,7 +25,7 @@ start_apart("g1")
 time.sleep(3)
 for host in [] if CONTROL else OLD:
     stop(host)
-operator.must("restore", "pool.backup", "--replace-pool", "--config", etc("c4"), "--data", data("c4"))
+operator.restore("pool.backup", "--replace-pool", "--config", etc("c4"), "--data", data("c4"))
 start_apart(*NEW)
 operator.must("recover", "--config", etc("c4"))
 need(until(40, lambda: all(readyz(host)[0] == 200 for host in NEW)), f"the restored pool did not start: {[readyz(host) for host in NEW]}")

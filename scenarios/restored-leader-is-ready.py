@@ -16,7 +16,7 @@ for name in THREE:
     stop(name)
 for name in THREE:
     shutil.rmtree(data(name))
-operator.must("restore", "pool.backup", "--config", POOL / "c1", "--data", data("c1"))
+operator.restore("pool.backup", "--config", POOL / "c1", "--data", data("c1"))
 start(*(THREE if CONTROL else ["c1"]))
 operator.must("recover", "--config", POOL / "c1", *([] if CONTROL else ["--lost", "c2,c3"]))
 time.sleep(5)

@@ -27,6 +27,6 @@ need(all(readyz(host)[0] for host in ["c1", "c3"]), "c1 or c3 does not run")
 start_apart("c2")
 until(15, lambda: readyz("g1")[0] == 200)
 answer = analyst.call("status", job, timeout=20)
-if "there is no job" in answer.get("error", ""):
+if any(sign in answer.get("error", "") for sign in ("there is no job", "does not know this token")):
     verdict(False, f"the restore serves without a halt, and says of a sealed job: {answer['error']}. doctor: {doctor()['coordinators']}")
 verdict(True, f"the job is {answer['state']}" if answer["exit"] == 0 else f"the pool does not serve: {readyz('c2')[1]}")

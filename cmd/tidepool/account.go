@@ -24,6 +24,7 @@ func newAccountCommand() *cobra.Command {
 			ask((*client.Client).Accounts, func(w io.Writer, list client.AccountList) { writeAccounts(w, list.Accounts...) })),
 		tokenCommand("token NAME", "Give an account a new token, and end its old one", "tidepool account token hydrology -o hydrology.toml",
 			(*client.Client).NewToken),
+		newAccountReissueCommand(),
 		poolCommand("revoke NAME", "End an account's token; its jobs stay", "tidepool account revoke hydrology",
 			askAbout((*client.Client).RevokeToken, writeAccount)),
 		poolCommand("share NAME WEIGHT", "Set an analyst's share of a busy fleet; the default is 1", "tidepool account share hydrology 3",
@@ -123,7 +124,9 @@ func writeAccounts(w io.Writer, accounts ...client.Account) {
 		if a.Role == client.Analyst || a.StoredBytes > 0 {
 			stored = humanize.IBytes(a.StoredBytes)
 		}
-		if a.Revoked {
+		if a.Lapsed {
+			token = "lapsed"
+		} else if a.Revoked {
 			token = "revoked"
 		}
 		return []any{a.Name, a.Role, share, token, when(a.Created), stored, quota}

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
@@ -76,38 +76,34 @@ func newRestoreCommand() *cobra.Command {
 		"it takes the newest ledger among them, and each file and result from any that has it.\n" +
 		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
 		"Then start them all, and run `tidepool recover` on the same host.\n" +
+		"It ends every token, invitation and share, and prints a new operator's token.\n" +
 		"It refuses, and says what is lacking, if anything may be lost.\n" +
 		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
 		"To try a backup beside a running pool, restore it under new keys from `tidepool init`."
 	replaces := cmd.Flags().Bool("replace-pool", false, "the coordinators that node.toml leaves out are gone, so recover need not hear them")
 	acceptsLoss := cmd.Flags().Bool("accept-loss", false, "go on without what it names as lost")
-	addsOperator := cmd.Flags().Bool("add-operator", false, "add an operator and print its token, if you have none from that time")
+	cmd.Flags().Bool("add-operator", false, "") // every restore does, and scripts for release 0.7.0 still ask
+	_ = cmd.Flags().MarkHidden("add-operator")
 	loadConfig := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		options := node.RestoreOptions{ReplacePool: *replaces, AcceptLoss: *acceptsLoss}
-		answer := map[string]any{"data": config.Data}
-		advice := "Use an operator's config from that time, or restore with --add-operator."
-		if *addsOperator {
-			options.OperatorToken = rand.Text()
-			answer["token"], advice = options.OperatorToken, "Put this in an operator's config: token = '"+options.OperatorToken+"'"
-		}
-		restored, err := node.Restore(config, args, options)
+		restored, err := node.Restore(config, args, node.RestoreOptions{ReplacePool: *replaces, AcceptLoss: *acceptsLoss})
 		if err != nil {
 			return err
 		}
-		answer["restored"] = restored
-		caveats := strings.Join(append(restored.Losses, ""), "\n")
+		if err := launch.NoteRestore(config.Dir(), restored.Token); err != nil {
+			cmd.PrintErrf("warning: `tidepool up` will not find the new token: %v\n", err)
+		}
 		members := slices.Sorted(maps.Keys(config.Coordinators))
-		answer["coordinators"] = members
-		return cli.Printf(cmd, answer,
+		return cli.Printf(cmd, map[string]any{"data": config.Data, "restored": restored, "coordinators": members, "token": restored.Token},
 			"%sRestored %s into %s. Now start %s, and then run `tidepool recover` on %s.\n"+
-				"The pool repeats each later revocation, new token and ban that a gateway or keeper has kept. "+
-				"If none of those has survived, repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
-			caveats, restored.From, config.Data, strings.Join(members, ", "), config.Name, advice)
+				"No earlier token, invitation or share works in the restored pool. Put this line in your operator's config:\n\ntoken = '%s'\n\n"+
+				"Once the pool serves, run `tidepool account reissue FOLDER` and `tidepool worker confirm`.\n"+
+				"If no gateway or keeper has survived, repeat every later `worker ban` and `pool revoke-gateway` first.\n",
+			strings.Join(append(restored.Losses, ""), "\n"), restored.From, config.Data, strings.Join(members, ", "), config.Name, restored.Token)
 	}
 	return cmd
 }

@@ -20,6 +20,7 @@ func newWorkerCommand() *cobra.Command {
 		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban, (*client.Client).UnbanKey),
 		workerCommand("vouch", "Answer for a worker yourself, so that it settles disputes", (*client.Client).Vouch, nil),
 		workerCommand("unvouch", "Make a worker an ordinary volunteer again", (*client.Client).Unvouch, nil),
+		newWorkerConfirmCommand(),
 	)
 }
 
@@ -35,12 +36,20 @@ func workerCommand(name, short string, call workerCall[uint32], byKey workerCall
 		if byKey != nil && len(args[0]) == 2*ed25519.PublicKeySize {
 			return show(cmd, writeWorker)(byKey(pool, cmd.Context(), args[0]))
 		}
-		id, err := strconv.ParseUint(args[0], 10, 32)
+		id, err := parseWorkerID(args[0])
 		if err != nil {
-			return fmt.Errorf("%.40q is not a worker's id: `tidepool worker list` shows them", args[0])
+			return err
 		}
-		return show(cmd, writeWorker)(call(pool, cmd.Context(), uint32(id)))
+		return show(cmd, writeWorker)(call(pool, cmd.Context(), id))
 	})
+}
+
+func parseWorkerID(text string) (uint32, error) {
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("%.40q is not a worker's id: `tidepool worker list` shows them", text)
+	}
+	return uint32(id), nil
 }
 
 func writeWorker(w io.Writer, worker client.Worker) {
@@ -51,6 +60,7 @@ func writeWorker(w io.Writer, worker client.Worker) {
 	writeField(w, "owner", worker.Owner)
 	writeField(w, "group", worker.Group)
 	writeField(w, "standing", fmt.Sprintf("%s: %s", describeStanding(worker), worker.Why))
+	writeField(w, "to confirm", describeUnconfirmed(worker.Unconfirmed))
 	writeField(w, "joined", when(worker.Joined))
 	writeField(w, "agent", describeAgent(worker))
 	writeField(w, "work", fmt.Sprintf("%s shards confirmed at speed %.2f, %s leases dropped", count(worker.ConfirmedShards), worker.Speed, count(worker.DroppedLeases)))
@@ -73,16 +83,18 @@ func describeAgent(worker client.Worker) string {
 	return fmt.Sprintf("%s on %s, slots: %d", worker.Version, worker.Platform, worker.Slots)
 }
 
+func writeWorkers(w io.Writer, page client.WorkerPage) {
+	writeRows(w, "ID STANDING SHARDS OWNER GROUP NAME AGENT", page.Workers, func(k client.Worker) []any {
+		return []any{k.ID, describeStanding(k), count(k.ConfirmedShards), k.Owner, k.Group, k.Name, describeAgent(k)}
+	})
+	writeMore(w, page.Next)
+}
+
 func newWorkerListCommand() *cobra.Command {
 	var filter client.WorkerFilter
 	cmd := poolCommand("list", "List workers in the order in which they joined", "tidepool worker list --standing caught",
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			return show(cmd, func(w io.Writer, page client.WorkerPage) {
-				writeRows(w, "ID STANDING SHARDS OWNER GROUP NAME AGENT", page.Workers, func(k client.Worker) []any {
-					return []any{k.ID, describeStanding(k), count(k.ConfirmedShards), k.Owner, k.Group, k.Name, describeAgent(k)}
-				})
-				writeMore(w, page.Next)
-			})(pool.Workers(cmd.Context(), filter))
+			return show(cmd, writeWorkers)(pool.Workers(cmd.Context(), filter))
 		})
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&filter.Standing), "standing", "", "only novice, trusted, caught or banned workers")

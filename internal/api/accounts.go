@@ -20,7 +20,7 @@ const minShare, maxShare = 0.001, 1000
 var accountName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 
 func viewAccount(account *schema.Account) client.Account {
-	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Created: timeOf(account.Created)}
+	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Lapsed: account.Lapsed, Created: timeOf(account.Created)}
 	if account.Role == schema.Role_ROLE_ANALYST {
 		view.Role, view.Share, view.QuotaBytes = client.Analyst, ledger.ShareOf(account), ledger.QuotaOf(account)
 	}
@@ -76,7 +76,7 @@ func (s *server) addAccount(c *call, wanted client.NewAccount) (any, error) {
 func newToken(account *schema.Account) string {
 	token := rand.Text()
 	hash := contract.HashOf([]byte(token))
-	account.TokenHash = hash[:]
+	account.TokenHash, account.Lapsed = hash[:], false
 	return token
 }
 
@@ -93,7 +93,7 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 	err := s.check(func(l *ledger.Ledger) error {
 		view.StoredBytes = l.StoredBytes()[account.Name]
 		leaves := account.Name == c.account.Name && len(account.TokenHash) == 0
-		if l.Pool().Halted != "" && account.Role == schema.Role_ROLE_OPERATOR && (token != "" || leaves) {
+		if l.Pool().Halted != "" && (token != "" || leaves) {
 			return errNoHandOver
 		}
 		return nil
@@ -139,7 +139,7 @@ func (s *server) renewToken(c *call) (any, error) {
 
 func (s *server) revokeToken(c *call) (any, error) {
 	return s.editAccount(c, func(account *schema.Account) string {
-		account.TokenHash = nil
+		account.TokenHash, account.Lapsed = nil, false
 		return ""
 	})
 }

@@ -55,6 +55,9 @@ func (s *server) checkHalt(l *ledger.Ledger) client.Finding {
 	if halted := l.Pool().Halted; halted != "" {
 		return finding(client.Problem, "ledger", "the pool has halted: %s", halted)
 	}
+	if lapsed := describeLapsed(l); lapsed != "" {
+		return finding(client.Warning, "ledger", "a restore or a rollback has ended %s", lapsed)
+	}
 	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
 }
 

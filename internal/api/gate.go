@@ -19,7 +19,7 @@ import (
 
 var (
 	errNoToken  = refuse(http.StatusUnauthorized, "this needs a token, sent as \"Authorization: Bearer TOKEN\"")
-	errBadToken = refuse(http.StatusUnauthorized, "the pool does not know this token: it is wrong, or was revoked")
+	errBadToken = refuse(http.StatusUnauthorized, "the pool does not know this token: it is wrong, or was revoked, or a restore has ended it")
 	errTooFast  = busy("too many requests: slow down")
 	errDoubted  = refuse(http.StatusServiceUnavailable, "the coordinators' states differ, and no majority shows which is right: an operator must see `tidepool doctor`")
 )

@@ -26,7 +26,7 @@ func (s *server) heardGateways() (names []string) {
 // keepNotingGateways has the ledger list them, so that any later leader misses one that is down.
 func (s *server) keepNotingGateways(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
-		if s.noteKeys(ctx) != nil || s.storeStamps(ctx) != nil {
+		if s.noteKeys(ctx) != nil {
 			continue
 		}
 		heard := s.heardGateways()

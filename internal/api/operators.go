@@ -14,8 +14,8 @@ import (
 var (
 	errRevokedLater = refuse(http.StatusUnauthorized, "the pool was rolled back, and this token was revoked in the writes that it has lost, or was made since: "+
 		"use another operator's, put back the newer disks, or restore the pool from a data folder")
-	// A new token is in no such receipt, so it could not end the halt.
-	errNoHandOver = refuse(http.StatusConflict, "a halted pool gives no operator a token, and lets none revoke their own: run `tidepool pool new-epoch` first")
+	// A new token is in no such receipt, so it could not end the halt. Nor is it in the gateways' lists, which would end it.
+	errNoHandOver = refuse(http.StatusConflict, "a halted pool gives nobody a token, and lets no operator revoke their own: run `tidepool pool new-epoch` first")
 )
 
 // A tokenSet is a Bloom filter. With 5 tokens in it, it takes another for one of them once in 30,000 times.

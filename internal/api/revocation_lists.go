@@ -60,7 +60,7 @@ func openRevocations(signed string, keys pki.History) (list revocationList, sign
 	return list, pki.Period{}
 }
 
-// maySignRevocations takes no retired key's word, since a list can give an account another token.
+// maySignRevocations takes no retired key's word, since its thief could shut anybody out.
 func maySignRevocations(signer pki.Period) bool { return signer.Key != "" && signer.Until.IsZero() }
 
 // signedList spares a busy leader from making the same list for each change.
@@ -88,7 +88,7 @@ func (s *signedList) isLifted(key []byte) bool {
 
 // ownRevocations returns none while the pool may yet have the revoked gateways of other keys.
 // Nor does a halted pool that has nothing to add, since the lost writes may have lifted some of its bans.
-func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
+func (s *server) ownRevocations() (peer.Revocations, error) {
 	cached := &s.signedList
 	cached.mu.Lock()
 	defer cached.mu.Unlock()
@@ -106,14 +106,14 @@ func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	}
 	var list revocationList
 	var index uint64
-	err = s.withStamps(ctx, func(stamped []*schema.Account) error {
-		return s.check(func(l *ledger.Ledger) error {
-			list, index = revocationList{l.Pool().Epoch, l.LastAudit(), l.Revocations(stamped)}, l.LastRevocation()
-			if l.Pool().Halted == "" {
-				cached.lifted.Clear()
-			}
-			return nil
-		})
+	err = s.check(func(l *ledger.Ledger) error {
+		list, index = revocationList{l.Pool().Epoch, l.LastAudit(), l.Revocations()}, l.LastRevocation()
+		if l.Pool().Halted == "" {
+			cached.lifted.Clear()
+		} else { // what is revoked now comes after all that the lost writes have granted
+			list.Epoch = max(list.Epoch, l.Pool().ShownEpoch)
+		}
+		return nil
 	})
 	if err != nil {
 		return peer.Revocations{}, err
@@ -122,46 +122,14 @@ func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 		list.Change = s.lastStoredAudit()
 	}
 	list.Machines, list.Keys = slices.DeleteFunc(list.Machines, cached.isLifted), slices.DeleteFunc(list.Keys, cached.isLifted)
-	// That hash would let a gateway found a pool.
-	list.Tokens = slices.DeleteFunc(list.Tokens, func(a *schema.Account) bool { return bytes.Equal(a.TokenHash, s.FirstTokenHash[:]) })
+	list.Tokens = slices.DeleteFunc(list.Tokens, s.hasFirstToken)
 	cached.term, cached.index, cached.Revocations = term, index, list.sign(s.SigningKey)
 	return cached.Revocations, nil
 }
 
-// withStamps gives use the tokens from earlier rules, with their stamps. No account changes meanwhile.
-func (s *server) withStamps(ctx context.Context, use func(stamped []*schema.Account) error) error {
-	end, err := s.beginEditOfAccounts(ctx)
-	if err != nil {
-		return err
-	}
-	defer end()
-	accounts, err := read(s, func(l *ledger.Ledger) (accounts []*schema.Account, _ error) {
-		for _, account := range l.Accounts() {
-			accounts = append(accounts, account.CloneVT())
-		}
-		return accounts, nil
-	})
-	if err == nil {
-		accounts, err = ledger.StampEarlierTokens(accounts, s.node.Replica().Store())
-	}
-	if err != nil {
-		return err
-	}
-	return use(accounts)
-}
-
-// storeStamps spares an upgraded pool from reading its audit log for each list.
-func (s *server) storeStamps(ctx context.Context) error {
-	due, err := read(s, func(l *ledger.Ledger) (bool, error) {
-		return l.RulesVersion() >= 6 && l.HasUnstampedTokens(), nil
-	})
-	if !due {
-		return err
-	}
-	return s.withStamps(ctx, func(stamped []*schema.Account) error {
-		_, err := s.node.Do(ctx, &schema.Command{Op: &schema.Command_Carry{Carry: &schema.Carried{Tokens: stamped}}})
-		return err
-	})
+// hasFirstToken picks the account that a list leaves out, since that hash would let a gateway found a pool.
+func (s *server) hasFirstToken(a *schema.Account) bool {
+	return bytes.Equal(a.TokenHash, s.FirstTokenHash[:])
 }
 
 // compareRevocations is for [peer.RevocationsPath].
@@ -172,11 +140,11 @@ func (s *server) compareRevocations(r *http.Request, theirs peer.Revocations) (p
 			return peer.Revocations{}, err
 		}
 	case maySignRevocations(signer):
-		if covered, err := s.heedRevocations(r.Context(), list); err != nil || !covered {
+		if err := s.heedRevocations(r.Context(), list); err != nil {
 			return peer.Revocations{}, err
 		}
 	}
-	own, err := s.ownRevocations(r.Context())
+	own, err := s.ownRevocations()
 	if theirs.Digest != "" && theirs.Signed == "" {
 		own.Signed = ""
 	}
@@ -198,32 +166,39 @@ func (s *server) checkHasChange(ctx context.Context, change ledger.AuditMark) er
 }
 
 // heedRevocations repeats what the pool's history lacks, whatever the list's epoch, and in a halt too.
-// It reports whether the pool's own list can now stand for this one.
-func (s *server) heedRevocations(ctx context.Context, list revocationList) (covered bool, err error) {
-	if err := s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { covered = l.RulesVersion() >= 6; return nil }); err != nil {
-		return false, err
+// The pool's own list can then stand for this one.
+func (s *server) heedRevocations(ctx context.Context, list revocationList) error {
+	if err := s.node.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil }); err != nil {
+		return err
 	}
 	lacks, err := s.lacksAuditEntry(list.Change)
 	if err != nil {
-		return false, err
-	}
-	return covered || !lacks, s.withStamps(ctx, func(stamped []*schema.Account) error {
-		commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) {
-			if !lacks {
-				list.Revocations = l.WithoutPardons(list.Revocations)
-			} else if l.Pool().Halted != "" && !l.RevokedInHalt() {
-				s.signedList.noteLifted(l.Revocations(stamped), list.Revocations)
-			}
-			return l.CommandsToRepeat(list.Revocations, stamped), nil
-		})
-		if len(commands) > 0 {
-			defer s.changes.ring()
-			defer s.endRevoked(nil)
-		}
-		for i := 0; i < len(commands) && err == nil; i++ {
-			commands[i].Actor = ledger.RepeatActor
-			_, err = s.node.Do(ctx, commands[i])
-		}
 		return err
+	}
+	end, err := s.beginEditOfAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) {
+		own := l.Revocations()
+		if first := slices.IndexFunc(own.Tokens, s.hasFirstToken); first >= 0 { // unless the list has another
+			list.Tokens = slices.Insert(list.Tokens, 0, own.Tokens[first])
+		}
+		if !lacks {
+			list.Revocations = l.AsOfNow(list.Revocations)
+		} else if l.Pool().Halted != "" && !l.RevokedInHalt() {
+			s.signedList.noteLifted(own, list.Revocations)
+		}
+		return l.CommandsToRepeat(list.Revocations, list.Epoch), nil
 	})
+	if len(commands) > 0 {
+		defer s.changes.ring()
+		defer s.endRevoked(nil)
+	}
+	for i := 0; i < len(commands) && err == nil; i++ {
+		commands[i].Actor = ledger.RepeatActor
+		_, err = s.node.Do(ctx, commands[i])
+	}
+	return err
 }

@@ -63,6 +63,9 @@ func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) clie
 		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Slips: w.Slips(), Speed: w.Speed(),
 		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
 	}
+	if u := w.Unconfirmed(); u != nil {
+		worker.Unconfirmed = &client.Unconfirmed{Vouched: u.Vouched, Group: u.Group, Pardoned: u.Pardoned}
+	}
 	for _, v := range w.Verdicts() {
 		worker.Verdicts = append(worker.Verdicts, client.Verdict{Job: ledger.JobName(v.Job), FirstShard: v.Start, Shards: 1 << v.Level, Time: timeOf(v.Time)})
 	}
@@ -71,6 +74,8 @@ func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) clie
 
 func explainStanding(l *ledger.Ledger, w *ledger.Worker) string {
 	switch standing := l.Standing(w); {
+	case w.Unconfirmed().GetPardoned():
+		return "its ban was lifted, but writes that the pool has lost may have banned it again: see `tidepool worker confirm`"
 	case standing == ledger.Banned:
 		return "an operator banned it"
 	case w.Left():

@@ -50,12 +50,9 @@ func decodeCommand(entry []byte) (*schema.Command, error) {
 	return command, nil
 }
 
-// RestoreEntries returns the first entries of a restored pool. They add the account unless it is nil.
-func RestoreEntries(added *schema.Account) [][]byte {
-	if added == nil {
-		return nil
-	}
-	return [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, time.Now())}
+// RestoreEntry returns the first entry of a restored pool, which ends every right but those of a new operator.
+func RestoreEntry(operator *schema.Account) []byte {
+	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_EndRights{EndRights: operator}}, time.Now())
 }
 
 // ForkEntry returns the entry with which a restored pool begins its own timeline.

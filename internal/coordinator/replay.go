@@ -30,6 +30,25 @@ func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *led
 	return l, refused, nil
 }
 
+// FirstJoining returns the place of the first entry in which a machine joins, or their number if there is none.
+func FirstJoining(entries [][]byte) int {
+	for place, entry := range entries {
+		if command, err := decodeCommand(entry); err == nil && command.GetEnrol() != nil {
+			return place
+		}
+	}
+	return len(entries)
+}
+
+// NoteGivenUp adds to refused what some entries would have made or ended. l is the ledger before them.
+func NoteGivenUp(refused *ledger.Refused, l *ledger.Ledger, entries [][]byte) {
+	for _, entry := range entries {
+		if command, err := decodeCommand(entry); err == nil {
+			refused.Note(l, command, ledger.Outcome{Err: ledger.Refusal("it was given up")})
+		}
+	}
+}
+
 // DiscardedWrites returns the store of a ledger that is only tried out.
 func DiscardedWrites() ledger.Writer { return discardedWrites{} }
 

@@ -83,6 +83,11 @@ func (t *sessionTable) applyToSessions(command *schema.Command, outcome ledger.O
 		if s := t.sessionOf(outcome.Worker); s != nil {
 			t.refuse(s, wire.Refusal_REASON_BUSY, "a copy of this machine has left the pool")
 		}
+	case *schema.Command_Confirm:
+		// The dispatcher learns a machine's group as it attaches.
+		if s := t.sessionOf(outcome.Worker); s != nil {
+			t.refuse(s, wire.Refusal_REASON_BUSY, "an operator has confirmed this machine, so it connects again")
+		}
 	case *schema.Command_Halt:
 		for _, s := range t.sessions {
 			if s != nil {

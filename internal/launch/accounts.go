@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,13 +20,28 @@ const (
 	analystName = "analyst"
 	// invitationsFile has each agent's invitation on a line.
 	invitationsFile = "invitations.v1"
+	// restoredTokenFile is in the settings of a coordinator that has been restored.
+	restoredTokenFile = "restored-token"
 	// An agent uses its invitation again each time that its data is emptied.
 	invitationUses = 1000
 	invitationLife = 10 * 365 * 24 * time.Hour
 )
 
+// NoteRestore lets the next start of a pool on one machine take up the token of a restore, if the coordinator
+// with those settings is such a pool's. The operator's config stays as it is, since the restore may never be used.
+func NoteRestore(settings, token string) error {
+	settings, err := filepath.Abs(settings)
+	if err != nil || filepath.Base(filepath.Dir(settings)) != ConfigDir {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(settings, "..", "..", AnalystFile)); err != nil {
+		return nil //nolint:nilerr // it is an ordinary pool
+	}
+	return atomicfile.Write(filepath.Join(settings, restoredTokenFile), []byte(token), 0o600)
+}
+
 // connect returns the operator's client. The file in the pool's folder wins, as its token may have been replaced.
-func (p *Pool) connect(plan *node.Plan) (*client.Client, error) {
+func (p *Pool) connect(ctx context.Context, plan *node.Plan) (*client.Client, error) {
 	config, err := client.LoadConfig(p.path(OperatorFile))
 	if errors.Is(err, os.ErrNotExist) {
 		config, err = client.LoadConfig(p.path(ConfigDir, OperatorFile))
@@ -34,10 +50,47 @@ func (p *Pool) connect(plan *node.Plan) (*client.Client, error) {
 		return nil, err
 	}
 	p.Operator = plan.ClientConfig(config.Token)
+	for _, host := range plan.Coordinators {
+		if err := p.takeUpRestore(ctx, plan, filepath.Join(plan.Folder(host.Name), restoredTokenFile)); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.Operator.Save(p.path(OperatorFile)); err != nil {
 		return nil, err
 	}
 	return client.New(p.Operator)
+}
+
+// takeUpRestore uses the token in a note, if there is one and the pool is that restore.
+func (p *Pool) takeUpRestore(ctx context.Context, plan *node.Plan, note string) error {
+	token, err := os.ReadFile(note)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	works, err := insist(ctx, func() (bool, error) { return isValid(ctx, plan.ClientConfig(string(token))) })
+	if err != nil || !works {
+		return err
+	}
+	p.Operator, p.restored = plan.ClientConfig(string(token)), true
+	if err := p.Operator.Save(p.path(OperatorFile)); err != nil {
+		return err
+	}
+	return os.Remove(note)
+}
+
+func isValid(ctx context.Context, config client.Config) (bool, error) {
+	holder, err := client.New(config)
+	if err != nil {
+		return false, err
+	}
+	defer holder.Close()
+	_, err = holder.Me(ctx)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // insist repeats a step whose answer was lost, as it may be while a busy machine starts
@@ -74,12 +127,7 @@ func analystToken(ctx context.Context, plan *node.Plan, operator *client.Client,
 		return account.Token, err
 	}
 	if old, err := client.LoadConfig(oldFile); err == nil {
-		analyst, err := client.New(plan.ClientConfig(old.Token))
-		if err != nil {
-			return "", err
-		}
-		defer analyst.Close()
-		if _, err := analyst.Me(ctx); err == nil || errors.Is(err, client.ErrUnavailable) {
+		if valid, err := isValid(ctx, plan.ClientConfig(old.Token)); valid || errors.Is(err, client.ErrUnavailable) {
 			return old.Token, nil
 		}
 	}
@@ -97,10 +145,14 @@ func (p *Pool) invitations(ctx context.Context, operator *client.Client) ([]stri
 		return nil, err
 	}
 	words := strings.Fields(string(text))
-	if p.options.Agents == AsBefore {
-		return words, nil
+	agents := p.options.Agents
+	if agents == AsBefore {
+		agents = len(words)
 	}
-	for len(words) < p.options.Agents {
+	if p.restored { // which has ended them all
+		words = nil
+	}
+	for len(words) < agents {
 		terms := client.NewInvitation{Owner: agentName(len(words)), MaxUses: invitationUses, ValidSeconds: int64(invitationLife.Seconds())}
 		invitation, err := insist(ctx, func() (client.Invitation, error) { return operator.Invite(ctx, terms) })
 		if err != nil {
@@ -108,7 +160,7 @@ func (p *Pool) invitations(ctx context.Context, operator *client.Client) ([]stri
 		}
 		words = append(words, invitation.Word)
 	}
-	return words[:p.options.Agents], atomicfile.Write(path, []byte(strings.Join(words, "\n")+"\n"), 0o600)
+	return words[:agents], atomicfile.Write(path, []byte(strings.Join(words, "\n")+"\n"), 0o600)
 }
 
 func (p *Pool) startAgents(ctx context.Context, operator *client.Client) error {

@@ -93,6 +93,8 @@ type Pool struct {
 	lock      *flock.Flock
 	processes []*process
 	stopping  sync.Once
+	// restored says that this is the first start since a restore.
+	restored bool
 }
 
 // Start starts the pool in options.Dir, or resumes the one that is there, and
@@ -153,7 +155,7 @@ func (p *Pool) start(ctx context.Context) error {
 	if err := p.startServers(ctx, plan, isNew); err != nil {
 		return err
 	}
-	operator, err := p.connect(plan)
+	operator, err := p.connect(ctx, plan)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func TestThePoolOfEachReleaseResumes(t *testing.T) {
 	for _, p := range storedPools {
 		t.Run(p.release, func(t *testing.T) {
 			t.Parallel()
-			p.finishJobs(t, unpack(t, "testdata/release-"+p.release+".zip"), p.acceptedLast)
+			p.finishJobs(t, unpack(t, "testdata/release-"+p.release+".zip"), p.acceptedLast, false)
 		})
 	}
 }
@@ -98,7 +98,7 @@ func TestTheBackupOfEachReleaseRestores(t *testing.T) {
 			if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--replace-pool", "--config", config); result.Code != 0 {
 				t.Fatal(result.Stderr)
 			}
-			p.finishJobs(t, dir, p.acceptedAtBackup)
+			p.finishJobs(t, dir, p.acceptedAtBackup, true)
 		})
 	}
 }
@@ -155,12 +155,12 @@ func startAgent(t *testing.T, dir, name string) {
 	})
 }
 
-func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64) {
+func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64, restored bool) {
 	poolDir := filepath.Join(dir, "pool")
 	stored := must(client.LoadConfig(filepath.Join(poolDir, launch.AnalystFile)))
 	pool := pooltest.Start(t, launch.Options{Dir: poolDir})
-	if pool.Analyst.Token != stored.Token {
-		t.Error("the analyst's token no longer works")
+	if works := pool.Analyst.Token == stored.Token; works == restored {
+		t.Errorf("the analyst's token works: %v", works)
 	}
 	if job := jobOf(t, poolDir, "status", p.unfinishedJob); job.State.Ended() || job.Accepted < accepted {
 		t.Fatalf("the unfinished job is %+v, and had %d shards", job, accepted)

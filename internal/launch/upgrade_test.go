@@ -151,12 +151,17 @@ func (p *rolling) restore(backup, program string) {
 			p.Fatal(err)
 		}
 	}
-	p.insist(new(any), launch.OperatorFile, "restore", backup, "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
+	var restored struct{ Token string }
+	p.insist(&restored, launch.OperatorFile, "restore", backup, "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
+	operator := must(client.LoadConfig(filepath.Join(p.dir, launch.OperatorFile)))
+	operator.Token = restored.Token
+	must(0, operator.Save(filepath.Join(p.dir, launch.OperatorFile)))
 	for _, name := range names {
 		p.restart(name, program)
 	}
 	p.insist(new(any), launch.OperatorFile, "recover", "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
 	p.awaitCoordinators()
+	p.insist(new(any), launch.OperatorFile, "account", "reissue", p.dir)
 }
 
 func (p *rolling) runALittle(w *watchedJob) {

@@ -306,7 +306,9 @@ func TestALostPoolIsRestored(t *testing.T) {
 		p.awaitReady("c1", "c2", "c3", "g1")
 		var names []string
 		for _, account := range must(operator.Accounts(ctx)).Accounts {
-			names = append(names, account.Name)
+			if account.Revoked { // as all are but the restore's own
+				names = append(names, account.Name)
+			}
 		}
 		if after := must(operator.Pool(ctx)); !slices.Equal(names, want) || after.Epoch <= before.Epoch || after.Key != before.Key {
 			t.Errorf("from %s: the accounts are %v, and the pool went from %v to %v", from, names, before, after)
@@ -338,14 +340,14 @@ func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
 	for _, c := range coordinators {
 		os.RemoveAll(p.config(c.Name).Data)
 	}
-	restored := must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true}))
+	restored := must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true, OperatorToken: p.token}))
 	if len(restored.Losses) != 1 || len(restored.Jobs) != 1 || restored.Jobs[0].ID != job.ID {
 		t.Errorf("it has lost other things than the job's objects: %+v", restored)
 	}
 	p.start("c1", "c2")
 	p.check(p.recover("c1", "c3"))
 	p.awaitReady("c1", "c2", "g1")
-	if _, err := analyst.Status(ctx, job.ID); err != nil {
+	if _, err := p.reissue("analyst").Status(ctx, job.ID); err != nil {
 		t.Error(err)
 	}
 }

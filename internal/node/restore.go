@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -20,7 +17,7 @@ type RestoreOptions struct {
 	ReplacePool bool
 	// AcceptLoss lets the restore go on without some objects or changes that the pool had.
 	AcceptLoss bool
-	// OperatorToken, if set, is for an operator's account that is added, since the backup's tokens may all be lost.
+	// OperatorToken is as in [backup.Options].
 	OperatorToken string
 }
 
@@ -36,17 +33,12 @@ func Restore(config *Config, from []string, options RestoreOptions) (restored ba
 		return restored, err
 	}
 	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from,
-		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss})
+		backup.Options{OperatorToken: options.OperatorToken, AcceptLoss: options.AcceptLoss})
 	if errors.Is(err, backup.ErrNotWhole) {
 		return restored, fmt.Errorf("%w Name the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
 	}
 	return restored, err
 }
 
-func (o RestoreOptions) account() *schema.Account {
-	if o.OperatorToken == "" {
-		return nil
-	}
-	now, hash := time.Now().UTC(), contract.HashOf([]byte(o.OperatorToken))
-	return &schema.Account{Name: now.Format("restore-20060102-150405"), Role: schema.Role_ROLE_OPERATOR, TokenHash: hash[:], Created: now.Unix()}
-}
+// Dir returns the folder of the node's settings.
+func (c *Config) Dir() string { return c.dir }

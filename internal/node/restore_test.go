@@ -19,14 +19,20 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
+// restore gives its new operator the token that the test has.
 func (p *pool) restore(name, from string) error {
-	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{})
+	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{OperatorToken: p.token})
 	return err
 }
 
 func (p *pool) replaceWith(name, from string) error {
-	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{ReplacePool: true})
+	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{ReplacePool: true, OperatorToken: p.token})
 	return err
+}
+
+// reissue returns an analyst's client with a new token.
+func (p *pool) reissue(name string) *client.Client {
+	return pooltest.Client(p.t, p.ClientConfig(must(p.operator(0).NewToken(p.t.Context(), name)).Token))
 }
 
 func (p *pool) recover(name string, lost ...string) error {

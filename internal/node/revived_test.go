@@ -32,7 +32,7 @@ func (p *pool) loseAndRestore(backup string) {
 	p.t.Helper()
 	p.stop("c1")
 	p.empty("c1")
-	p.check(p.restore("c1", backup))
+	p.token = must(node.Restore(p.config("c1"), []string{backup}, node.RestoreOptions{})).Token
 	p.start("c1")
 	p.check(p.recover("c1"))
 }
@@ -45,11 +45,11 @@ func TestARestoreBringsBackNothingThatAGatewayKnowsToBeRevoked(t *testing.T) {
 	for _, name := range []string{"revoked", "replaced"} {
 		ended[name] = must(operator.AddAccount(ctx, client.NewAccount{Name: name})).Token
 	}
-	untouched := must(operator.AddAccount(ctx, client.NewAccount{Name: "untouched"})).Token
+	ended["untouched"] = must(operator.AddAccount(ctx, client.NewAccount{Name: "untouched"})).Token
 	invitation := must(operator.Invite(ctx, client.NewInvitation{Owner: "library"}))
 	backup, machine := p.backUp(), strings.Repeat("ab", 32)
 
-	successor := must(operator.NewToken(ctx, "replaced")).Token
+	ended["successor"] = must(operator.NewToken(ctx, "replaced")).Token
 	must(operator.RevokeToken(ctx, "revoked"))
 	must(operator.RevokeInvitation(ctx, invitation.ID))
 	must(operator.RevokeGateway(ctx, "g2"))
@@ -69,15 +69,41 @@ func TestARestoreBringsBackNothingThatAGatewayKnowsToBeRevoked(t *testing.T) {
 				t.Fatalf("the ended token of %q works again", name)
 			}
 		}
-		if !p.accepts(untouched, 0) || !p.accepts(successor, 0) || !p.accepts(p.token, 0) {
-			t.Fatal("a sound token is refused")
+		for _, account := range must(p.operator(0).Accounts(ctx)).Accounts {
+			if due := account.Name == "untouched" || account.Name == "replaced"; account.Lapsed != due {
+				t.Errorf("%q is due a new token: %v", account.Name, account.Lapsed)
+			}
+		}
+		if !must(p.operator(0).Invitations(ctx)).Invitations[0].Revoked {
+			t.Error("the invitation works again")
 		}
 		log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100)))
-		for _, action := range []string{"banned the key " + machine, "revoked an invitation", "revoked gateway g2"} {
+		for _, action := range []string{"banned the key " + machine, "revoked gateway g2"} {
 			if !strings.Contains(log, action) {
 				t.Errorf("the restored pool has not %s: %s", action, log)
 			}
 		}
+	}
+}
+
+func TestARestoreRevivesNoTokenThoughNoGatewaySurvives(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1", "g2")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	ended := must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "bob"})).Token
+	backup := p.backUp()
+	must(p.operator(0).RevokeToken(t.Context(), "bob"))
+	p.stop("g1")
+	p.loseAndRestore(backup)
+	if p.start("g2"); p.accepts(ended, 1) {
+		t.Fatal("the revoked token works")
+	}
+
+	// The gateway that knew of the revocation is too late to end what has been granted since.
+	heir := must(p.operator(1).AddAccount(t.Context(), client.NewAccount{Name: "heir", Role: client.Operator})).Token
+	reissued := must(p.operator(1).NewToken(t.Context(), "bob")).Token
+	if p.start("g1"); !p.accepts(reissued, 0) || !p.accepts(p.token, 0) || !p.accepts(heir, 0) {
+		t.Error("a token from after the restore is refused")
 	}
 }
 
@@ -92,9 +118,9 @@ func TestAGatewayThatWasOffUndoesNoLaterPardon(t *testing.T) {
 		must(operator.BanKey(ctx, machine))
 	})
 	p.stop("g2")
-	token := must(operator.NewToken(ctx, "hydrology")).Token
 	must(operator.UnbanKey(ctx, machine))
 	p.loseAndRestore(p.backUp())
+	token := p.reissue("hydrology").Config().Token
 	p.start("g2")
 	if !p.accepts(token, 1) {
 		t.Error("the new token is refused")
@@ -152,7 +178,7 @@ func (p *pool) forget(gateway, file string) {
 	}
 }
 
-func TestASecondRestoreKeepsWhatTheFirstHadNoAccountFor(t *testing.T) {
+func TestASecondRestoreRevivesNoTokenThatTheFirstHadNoAccountFor(t *testing.T) {
 	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -163,8 +189,8 @@ func TestASecondRestoreKeepsWhatTheFirstHadNoAccountFor(t *testing.T) {
 	reissued := must(p.operator(0).NewToken(ctx, "bob")).Token
 	p.loseAndRestore(monday)
 	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(ctx, client.NewAccount{Name: "cy"})) })
-	if p.loseAndRestore(tuesday); p.accepts(ended, 0) || !p.accepts(reissued, 0) {
-		t.Error("the revoked token works, or its successor does not")
+	if p.loseAndRestore(tuesday); p.accepts(ended, 0) || p.accepts(reissued, 0) {
+		t.Error("a token from before the restore works")
 	}
 }
 
@@ -202,16 +228,19 @@ func TestAGatewayKeepsRevocationsAfterARestoreIsAbandoned(t *testing.T) {
 	p.stop("c1")
 	goBack := p.snapshot("c1")
 	p.start("c1")
+	first := p.token
 	p.loseAndRestore(backup)
 	p.witnessed("g1", func(operator *client.Client) { must(operator.BanKey(ctx, strings.Repeat("ab", 32))) })
 	p.stop("c1", "g1")
+	p.token = first
 	goBack("c1")
 	p.forget("g1", "founded.v1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
-	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(ctx, "bob")) })
-	if p.loseAndRestore(backup); p.accepts(ended, 0) {
-		t.Error("the revoked token works")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.BanKey(ctx, strings.Repeat("cd", 32))) })
+	p.loseAndRestore(backup)
+	if p.accepts(ended, 0) || !strings.Contains(fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))), "banned the key cdcd") {
+		t.Error("the earlier token works, or the later ban is lost")
 	}
 }
 

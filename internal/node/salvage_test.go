@@ -16,7 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
-	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -38,7 +37,6 @@ func TestABackupOfTheLastReleaseIsRestoredWhole(t *testing.T) {
 	p := &stockedPool{pool: planPool(t, must(launch.LoopbackHosts("c1", "g1")), 1)}
 	must(node.Restore(p.config("c1"), []string{"testdata/0.6.0.backup"}, node.RestoreOptions{OperatorToken: p.token, ReplacePool: true}))
 	p.resume()
-	p.analyst = pooltest.Client(t, p.ClientConfig(must(p.operator(0).NewToken(t.Context(), "analyst")).Token))
 	if got, err := p.contentOf(job); err != nil || got != export {
 		t.Errorf("its sealed job's export has the hash %s: %v", got, err)
 	}

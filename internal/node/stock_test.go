@@ -172,7 +172,7 @@ func (p *stockedPool) takeStock() stock {
 
 func (p *stockedPool) salvage(from ...string) (backup.Restored, error) {
 	p.empty("c1")
-	return node.Restore(p.config("c1"), from, node.RestoreOptions{AcceptLoss: true})
+	return node.Restore(p.config("c1"), from, node.RestoreOptions{AcceptLoss: true, OperatorToken: p.token})
 }
 
 func (p *stockedPool) resume() {
@@ -180,6 +180,7 @@ func (p *stockedPool) resume() {
 	p.check(p.recover("c1"))
 	p.start("g1")
 	p.awaitReady("c1", "g1")
+	p.analyst = p.reissue("analyst")
 }
 
 // named returns what the jobs that a restore has named are, but for deleted ones.

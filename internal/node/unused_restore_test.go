@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func (p *pool) isHeldBackBy(words string) {
 
 func (p *pool) hasTheLaterAccount() {
 	p.t.Helper()
-	if accounts := must(p.operator(0).Accounts(p.t.Context())).Accounts; len(accounts) != 2 {
+	if accounts := must(p.operator(0).Accounts(p.t.Context())).Accounts; !slices.ContainsFunc(accounts, func(a client.Account) bool { return a.Name == "later" }) {
 		p.t.Errorf("the accounts are %v", accounts)
 	}
 }

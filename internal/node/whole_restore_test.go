@@ -44,6 +44,7 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 
 	restore := func(options node.RestoreOptions, from ...string) (backup.Restored, error) {
 		p.empty("c1")
+		options.OperatorToken = p.token
 		return node.Restore(p.config("c1"), from, options)
 	}
 	for _, from := range [][]string{{noObjects}, {rotten}, {early, noObjects, rotten}} {
@@ -73,6 +74,8 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 	}
 	p.start("c1")
 	p.check(p.recover("c1"))
+	p.awaitReady("c1", "g1")
+	analyst = p.reissue("analyst")
 	p.eventually("the job is back", func() bool { _, err := analyst.Status(t.Context(), job.ID); return err == nil })
 }
 

@@ -107,7 +107,7 @@ func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err := c.restoreStore(env, s, at, from, slices.Concat(salvaged, added)); err != nil {
+	if err := c.restoreStore(env, s, at, from, salvaged); err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, salvaged, added); err != nil {
@@ -206,7 +206,7 @@ func (c Config) restoredRoster(from checkpoint, former map[string]string, s stat
 
 // A Draft is a store that a restore has filled, before its folder counts.
 type Draft struct {
-	// Reader has the machine's records at the index Applied. The machine will next get the Entries, but for empty ones.
+	// Reader has the machine's records at the index Applied. The machine will next get the Entries, but for empty ones, and then the added ones.
 	Reader
 	Applied uint64
 	Entries [][]byte
@@ -225,6 +225,9 @@ func (d Draft) Change(change func(Writer)) error {
 	change(machineWriter{batch})
 	return batch.Commit()
 }
+
+// EndLogAt gives up the entries from a place on.
+func (d Draft) EndLogAt(place int) { clear(d.Entries[place:]) }
 
 // Disown says that the store has lost some of what its history had. It then passes for the continuation of no earlier backup, and so replaces none.
 func (d Draft) Disown() error {

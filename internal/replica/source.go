@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"slices"
 	"syscall"
 
@@ -130,7 +129,7 @@ func (s *Source) readHistories() {
 	for _, stretch := range s.log.Stretches {
 		if stretch.Holds(s.at.Applied) {
 			committed, _ = atCommit(s.at, stretch, s.state)
-			logged, _ = atCommit(committed, stretch, state{Commit: math.MaxUint64})
+			logged, _ = atCommit(committed, stretch, state{Commit: s.end().Index})
 		}
 	}
 	s.committed, s.logged = committed.history(), logged.history()
@@ -187,9 +186,16 @@ func (s *Source) logEnd() (end wal.Position) {
 	return end
 }
 
-// end is the last entry that the source is known to have had, committed or not.
+// end is the last entry that the source is known to have had, committed or not. It leaves out the one
+// that a restore has added, if nothing follows that. Such a folder has only what it was restored from.
 func (s *Source) end() wal.Position {
-	return slices.MaxFunc([]wal.Position{s.at.Applied, s.logEnd()}, comparePositions)
+	end := slices.MaxFunc([]wal.Position{s.at.Applied, s.logEnd()}, comparePositions)
+	before := wal.Position{Index: end.Index - 1, Term: s.at.Applied.Term}
+	isUnstarted := s.at.Roster.staged() && s.at.Roster.At == s.at.Applied && end.Term > before.Term
+	if isUnstarted && slices.ContainsFunc(s.log.Stretches, func(stretch *wal.Log) bool { return stretch.Holds(before) }) {
+		return before
+	}
+	return end
 }
 
 // sharesGroupWith goes by the disks' ids where it must, since a backup does not name its group. No id outlasts a restore.

@@ -24,4 +24,6 @@ Part of this bug is open.
 
 **What stays.** An office's cache is any HTTP proxy, and HTTP has no way to recall a file. It holds only ciphertext, whose key the group's machines know. Files that earlier releases fetched have no note until a job uses them, so the changelog says to empty those caches.
 
+**Why no design removes it.** A gateway could give each file a short life, and answer a later request with an empty file that replaces it. That needs an agent of that office to ask again, and a cache that is up and obeys. It would also have a cache fetch live inputs again. Dropping the key does not help, since whoever has it could have kept the plain input.
+
 **Tests.** `TestCachesDropADeletedJobsInputAndNoOther`, in `internal/launch`, and `TestEachFileHasOneOfItsJobsThroughRestarts`. `scenarios/known-bug-deleted-inputs-stay-in-caches.py` needs gateways and agents to drop the input, and is expected to fail on the office's cache.

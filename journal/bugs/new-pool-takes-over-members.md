@@ -1,7 +1,5 @@
 # A new pool takes over members
 
-Part of this bug is open.
-
 **Found by** a reviewer, a model, in reading [an earlier record](join-takes-two-pools-for-one.md).
 
 **How it showed.** With `web-pki`, another pool at the same address took over a machine that was given its invitation.
@@ -12,6 +10,8 @@ Part of this bug is open.
 
 **Cost.** An invitation is about seven letters longer.
 
-**What stays.** A machine that joined with an earlier release has no mark until it has been in its pool with release 0.7.0 on both sides. Asking whether the pool knows its key would shut it out of its own pool after a restore.
+**Second fix.** A machine that joined with an earlier release has no mark until it has been in its pool with release 0.7.0 on both sides, and such a release's invitation has none. If either lacks it, the machine first connects without the invitation, and refuses a pool that does not know its key. It skips that for the very invitation that it joined with.
 
-**Tests.** `TestAnotherPoolAtTheSameProxyTakesOverNoMember` and `TestAnEarlierReleasesMemberLearnsItsPoolsMark`, in `internal/agent/volunteer`. `TestKnownBug_new_pool_takes_over_members` fails on what stays.
+**Cost of that.** Its pool must then be up when it is given another invitation. If a restore has made its own pool forget it, its volunteer must `leave` first.
+
+**Tests.** `TestAnotherPoolAtTheSameProxyTakesOverNoMember`, `TestAnotherPoolTakesOverNoMemberThatLacksItsPoolsMark` and `TestAnEarlierReleasesMemberLearnsItsPoolsMark`, in `internal/agent/volunteer`.

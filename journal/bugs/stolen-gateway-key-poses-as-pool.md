@@ -12,4 +12,6 @@ Part of this bug is open.
 
 **What stays.** A browser, curl or a script checks no list of the pool's, so only [new keys](../../docs/operating.md#replace-the-keys) shut the thief out. Certificates of a few days would shorten that time, but refuse every client whose clock is so far ahead, where 89 days are promised.
 
+**A fix to try.** No client can learn of a revocation without asking, but a gateway need not hold a key that such clients accept. Its certificate could name no host, which the pool's own programs do not check, and it could pass every other connection to the leader unopened. The leader would then carry all that comes through a reverse proxy or an office's cache, agents included, and those connections would end with each change of leader. That was not built.
+
 **Test.** `scenarios/known-bug-stolen-gateway-key-poses-as-pool.py` is expected to fail.

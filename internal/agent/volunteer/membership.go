@@ -80,6 +80,11 @@ func (m membership) knows(pin pki.Pin) bool {
 	return m.CAPin == pin || slices.Contains(m.EarlierPins, pin)
 }
 
+// joinedWith reports whether the invitation is the very one that enrolled the machine.
+func (m membership) joinedWith(invite pki.Invite) bool {
+	return m.Proof != nil && bytes.Equal(m.Proof.Id, wire.ProveInvitation(invite.Secret, nil).Id)
+}
+
 // gotIn reports whether the pool has ever welcomed this key.
 func (h Home) gotIn(m membership) bool {
 	return m.Invitation == nil || m.Proof != nil || h.lastStatus().Owner != ""
@@ -97,12 +102,12 @@ func (h Home) recognise(ctx context.Context, invite pki.Invite) (instance uint64
 	}
 	// Every pool behind a proxy has this pin. The machine's own has its mark, and an address that it knows, or else knows its key.
 	m, err := h.membership()
-	otherMark := m.Pool != nil && invite.PoolMark() != nil && !bytes.Equal(m.Pool, invite.PoolMark())
-	if err == nil && m.CAPin == pki.WebPKI && otherMark {
+	isMarked := m.Pool != nil && invite.PoolMark() != nil
+	if err == nil && m.CAPin == pki.WebPKI && isMarked && !bytes.Equal(m.Pool, invite.PoolMark()) {
 		return 0, h.errAnotherPool()
 	}
-	if err != nil || m.CAPin != pki.WebPKI || !h.gotIn(m) ||
-		slices.ContainsFunc(invite.Gateways, func(gateway string) bool { return slices.Contains(m.Gateways, gateway) }) {
+	knowsAddress := slices.ContainsFunc(invite.Gateways, func(gateway string) bool { return slices.Contains(m.Gateways, gateway) })
+	if err != nil || m.CAPin != pki.WebPKI || !h.gotIn(m) || knowsAddress && (isMarked || m.joinedWith(invite)) {
 		return 0, nil //nolint:nilerr // accept judges such a folder
 	}
 	config := h.agentConfig(m, h.network())
@@ -114,7 +119,7 @@ func (h Home) recognise(ctx context.Context, invite pki.Invite) (instance uint64
 	case refused && refusal.Reason == wire.Refusal_REASON_NOT_INVITED:
 		return 0, h.errAnotherPool()
 	}
-	return 0, fmt.Errorf("cannot tell whether the invitation is from another pool, or from this machine's own at a new address: %w", err)
+	return 0, fmt.Errorf("cannot tell whether the invitation is from another pool, or from this machine's own: %w", err)
 }
 
 // followKeys finds out whether an invitation with another pin is from the machine's own pool, which has replaced

@@ -23,6 +23,12 @@ func TestAnotherPoolAtTheSameProxyTakesOverNoMember(t *testing.T) {
 	offerTwoPools(t, func(*membership) {})
 }
 
+// The machine joined with an invitation of an earlier release.
+func TestAnotherPoolTakesOverNoMemberThatLacksItsPoolsMark(t *testing.T) {
+	tier.Long(t)
+	offerTwoPools(t, func(m *membership) { m.Pool = nil })
+}
+
 // offerTwoPools has each behind one address in turn. meanwhile may change what the machine has kept of the first.
 func offerTwoPools(t *testing.T, meanwhile func(*membership)) {
 	if runtime.GOOS != "linux" {

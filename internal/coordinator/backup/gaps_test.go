@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -181,5 +182,43 @@ func TestAJobThatOnlyTheLogHasMadeOrEndedIsNamedIfALostRecordUndoesThat(t *testi
 		if !strings.Contains(said, want) {
 			t.Errorf("%q is not in: %s", want, said)
 		}
+	}
+}
+
+// The store has lost the first machine's invitation. The log has both joinings, a ban of the first, and a job.
+func TestALostRecordGivesNoMachineAnothersBan(t *testing.T) {
+	store := fourJobs(t)
+	l, _ := ledger.Load(ledger.DefaultRules(), store)
+	liar, honest := bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32)
+	invite := func(key []byte) *schema.Command {
+		return &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: key, Owner: string(key), MaxUses: 1}}}
+	}
+	l.Apply(l.Pool().Applied+1, invite(liar), store)
+	l.Checkpoint(store)
+	var entries [][]byte
+	for _, command := range []*schema.Command{
+		{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: liar, InvitationHash: liar}}},
+		invite(honest),
+		{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: honest, InvitationHash: honest}}},
+		{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(l.WorkerCount() + 1), Banned: true}}},
+		{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Id: 7, Analyst: "ann"}, Settings: &schema.Settings{}}}},
+	} {
+		entry, _ := command.MarshalVT()
+		entries = append(entries, entry)
+	}
+	gaps := keyvalue.Gaps{{From: []byte("i"), To: []byte("j")}}
+	maps.DeleteFunc(store, func(key string, _ []byte) bool { return gaps.Have([]byte(key)) })
+	harm, err := ledger.Salvage(memoryDraft{store}, gaps, nil)
+	draft := replica.Draft{Reader: store, Applied: l.Pool().Applied, Entries: entries}
+	_, unapplied := applyLog(draft, &harm)
+	served, _, unserved := coordinator.LedgerAfter(store, draft.Applied, entries) // as the restored pool will have them
+	if err := errors.Join(err, unapplied, unserved); err != nil {
+		t.Fatal(err)
+	}
+	if w := served.WorkerByKey(honest); w != nil && w.Banned() {
+		t.Error("the ban has hit the machine that joined next")
+	}
+	if harm.LastEntries != len(entries) || !slices.Contains(harm.Jobs, ledger.Loss{ID: 7, Analyst: "ann"}) {
+		t.Errorf("the loss is not named: %+v", harm)
 	}
 }

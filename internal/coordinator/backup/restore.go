@@ -3,12 +3,15 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -17,10 +20,15 @@ import (
 
 // Options are an operator's choices for a restore.
 type Options struct {
-	// Added, if set, is an account that the restored pool also has.
-	Added *schema.Account
+	// OperatorToken is the one token that the restored pool has. It is for an account that the restore adds, and by default is random.
+	OperatorToken string
 	// AcceptLoss lets the restore go on though it is not whole.
 	AcceptLoss bool
+}
+
+func (o Options) operator() *schema.Account {
+	hash := contract.HashOf([]byte(o.OperatorToken))
+	return &schema.Account{Name: time.Now().UTC().Format("restore-20060102-150405"), Role: schema.Role_ROLE_OPERATOR, TokenHash: hash[:]}
 }
 
 // Restored says what a restore was made of, and what it lacks.
@@ -31,6 +39,8 @@ type Restored struct {
 	Losses []string `json:"losses,omitempty"`
 	// Jobs lack a kernel, an input, a report, a result or their votes.
 	Jobs []Job `json:"incomplete_jobs,omitempty"`
+	// Token is that of the restored pool's operator.
+	Token string `json:"-"`
 }
 
 // A Job is one, or a set, that a restore does not bring back whole.
@@ -45,6 +55,7 @@ var ErrNotWhole = errors.New("it would not be whole")
 // Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
 // It takes the newest ledger among them, and each object that the ledger names from any that has a sound copy.
 func Restore(ctx context.Context, config coordinator.Config, paths []string, options Options) (Restored, error) {
+	options.OperatorToken = cmp.Or(options.OperatorToken, rand.Text())
 	r := restoration{config: config, options: options}
 	for _, path := range paths {
 		s, err := openSource(config.Replica, path)
@@ -62,7 +73,8 @@ func Restore(ctx context.Context, config coordinator.Config, paths []string, opt
 			return Restored{}, err
 		}
 		r.Restored = describe(r.newest)
-		if err := replica.Restore(member, r.newest, coordinator.RestoreEntries(options.Added)...); !errors.Is(err, errChooseAgain) {
+		r.Token = options.OperatorToken
+		if err := replica.Restore(member, r.newest, coordinator.RestoreEntry(options.operator())); !errors.Is(err, errChooseAgain) {
 			return r.Restored, err
 		}
 	}
@@ -136,11 +148,22 @@ func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	return err
 }
 
+// applyLog ends the log at its first doubt. Entries name a machine by its place in the order of joining, so if a
+// joining went otherwise for lack of a record, every later vote and ban of a new machine would go to another.
 func applyLog(draft replica.Draft, harm *ledger.Harm) (*ledger.Ledger, error) {
-	l, refused, err := coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
-	if len(harm.Records) > 0 { // for lack of which a command that was confirmed may now be refused
-		harm.Jobs, harm.Undone = append(harm.Jobs, refused.Jobs...), refused.Endings
+	end := len(draft.Entries)
+	if harm.Joinings {
+		end = coordinator.FirstJoining(draft.Entries)
 	}
+	l, refused, err := coordinator.LedgerAfter(draft, draft.Applied, draft.Entries[:end])
+	if err != nil {
+		return nil, err
+	}
+	err = ledger.Reading(func() { coordinator.NoteGivenUp(&refused, l, draft.Entries[end:]) })
+	if len(harm.Records) > 0 { // for lack of which a command that was confirmed may now be refused
+		harm.Jobs, harm.Undone, harm.LastEntries = append(harm.Jobs, refused.Jobs...), refused.Endings, len(draft.Entries)-end
+	}
+	draft.EndLogAt(end)
 	return l, err
 }
 
@@ -193,8 +216,11 @@ func (r *restoration) nameLostRecords(l *ledger.Ledger, harm ledger.Harm) {
 		r.lose("No sound copy was found of the votes of %s. One that has its result keeps that, but is never checked again. Any other loses its work.", r.name(harm.Unvoted))
 	}
 	if len(harm.Records) > 0 {
-		r.lose("Records of some %s may be lost, or are as an earlier source had them. Such an account has no token, "+
-			"such a job is shared with nobody, and such a machine must join again, unless you ban it anew.", strings.Join(harm.Records, ", "))
+		r.lose("Records of some %s may be lost, or are as an earlier source had them. "+
+			"Such a machine must join again, unless you ban it anew.", strings.Join(harm.Records, ", "))
+	}
+	if harm.LastEntries > 0 {
+		r.lose("The last %d entries of the log are given up, from one in which a machine joins, since their votes and bans could go to other machines.", harm.LastEntries)
 	}
 	if len(harm.Jobs) > 0 {
 		r.lose("Nothing is left of %s.", r.name(harm.Jobs))

@@ -60,7 +60,7 @@ func (a *analyst) study(ctx context.Context, job kernels.Job, kind string) error
 		return err
 	}
 	options := client.SubmitOptions{Key: order.Key, Priority: a.random.Int32N(2)}
-	id, made := a.place(ctx, order, history.Call{Op: history.Submit}, func() (client.Job, error) { return a.pool.Submit(ctx, file, options) })
+	id, made := a.place(ctx, order, history.Call{Op: history.Submit}, func(pool *client.Client) (client.Job, error) { return pool.Submit(ctx, file, options) })
 	if !made {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (a *analyst) study(ctx context.Context, job kernels.Job, kind string) error
 }
 
 // place submits an order until it has a job. It gives some up after a plain refusal, which must have made none.
-func (a *analyst) place(ctx context.Context, order history.Order, call history.Call, send func() (client.Job, error)) (id string, made bool) {
+func (a *analyst) place(ctx context.Context, order history.Order, call history.Call, send func(*client.Client) (client.Job, error)) (id string, made bool) {
 	a.record.Add(history.Entry{Order: &order})
 	call.Key = order.Key
 	attempt := func() history.Call { return a.ask(call, send) }
@@ -97,11 +97,11 @@ func (a *analyst) follow(ctx context.Context, id, kind string) history.View {
 	defer a.load.board.remove(id)
 	if kind == cancelled {
 		wait.For(ctx, between(a.random, 0, cancelWithin))
-		insist(ctx, func() history.Call { return a.about(ctx, history.Cancel, id, a.pool.Cancel) })
+		insist(ctx, func() history.Call { return a.about(ctx, history.Cancel, id, (*client.Client).Cancel) })
 	}
 	end := a.wait(ctx, id)
 	if kind == screening && end.Outcome == history.OK {
-		insist(ctx, func() history.Call { return a.about(ctx, history.Seal, id, a.pool.Seal) })
+		insist(ctx, func() history.Call { return a.about(ctx, history.Seal, id, (*client.Client).Seal) })
 		end = a.wait(ctx, id)
 	}
 	if end.Outcome != history.OK {
@@ -122,8 +122,8 @@ func (a *analyst) extend(ctx context.Context, job kernels.Job, shorter history.V
 		return err
 	}
 	order.Reused = reused
-	id, made := a.place(ctx, order, history.Call{Op: history.Extend, Job: shorter.Job}, func() (client.Job, error) {
-		return a.pool.Extend(ctx, shorter.Job, client.Extension{Shards: job.Shards, Key: order.Key})
+	id, made := a.place(ctx, order, history.Call{Op: history.Extend, Job: shorter.Job}, func(pool *client.Client) (client.Job, error) {
+		return pool.Extend(ctx, shorter.Job, client.Extension{Shards: job.Shards, Key: order.Key})
 	})
 	var longer history.View
 	if made {
@@ -144,7 +144,7 @@ func (a *analyst) putAway(ctx context.Context, job history.View) {
 		return
 	}
 	insist(ctx, func() history.Call { return a.delete(ctx, job.Job) })
-	a.about(ctx, history.Status, job.Job, a.pool.Status)
+	a.about(ctx, history.Status, job.Job, (*client.Client).Status)
 }
 
 func (a *analyst) exportIfSealed(ctx context.Context, job history.View) {

@@ -26,6 +26,7 @@ const (
 	// A node counts as back after steadyProbes in a row, since an old disk takes a moment to be found out.
 	steadyProbes = 3
 	probeEvery   = 200 * time.Millisecond
+	analystName  = "analyst"
 )
 
 // A cluster is a pool of real processes, set up as an operator would, but with a relay before each coordinator.
@@ -33,7 +34,8 @@ type cluster struct {
 	dir, program string
 	plan         *node.Plan
 	network      *network
-	operator     *client.Client
+	operator     *user
+	analyst      *login
 	record       *history.Recorder
 
 	mu  sync.Mutex
@@ -69,7 +71,7 @@ func startCluster(ctx context.Context, options Options, record *history.Recorder
 	if err != nil {
 		return c, err
 	}
-	if c.operator, err = client.New(config); err != nil {
+	if c.operator, err = newLogin(config).through(config.Gateways); err != nil {
 		return c, err
 	}
 	return c, c.awaitBack(ctx, c.servers())
@@ -187,7 +189,7 @@ func (c *cluster) caller(conn net.Conn) string {
 
 // members returns the coordinators as the leader sees them, or none if it does not answer.
 func (c *cluster) members(ctx context.Context) []client.Coordinator {
-	pool, _ := c.operator.Pool(ctx)
+	pool, _ := c.operator.client().Pool(ctx)
 	return pool.Coordinators
 }
 

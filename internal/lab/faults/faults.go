@@ -70,20 +70,22 @@ func Run(ctx context.Context, options Options, record *history.Recorder) error {
 	if err != nil {
 		return err
 	}
-	account, err := c.operator.AddAccount(ctx, client.NewAccount{Name: "analyst"})
+	account, err := c.operator.client().AddAccount(ctx, client.NewAccount{Name: analystName})
 	if err != nil {
 		return err
 	}
-	return observe(ctx, c.plan.ClientConfig(account.Token), c.operator.Config(), options, record, func() { runStorm(ctx, c, options) })
+	c.analyst = newLogin(c.plan.ClientConfig(account.Token))
+	return observe(ctx, c.analyst, c.operator.client().Config(), options, record, func() { runStorm(ctx, c, options) })
 }
 
 // Record only records the clients of a pool that runs elsewhere, and whose faults come from outside.
 // It needs the operator's config only to invite a fleet.
 func Record(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder) error {
-	return observe(ctx, analyst, operator, options, record, func() { wait.For(ctx, options.Duration) })
+	analyst.ReceiptPath = "" // each client shows its own last receipt
+	return observe(ctx, newLogin(analyst), operator, options, record, func() { wait.For(ctx, options.Duration) })
 }
 
-func observe(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder, during func()) error {
+func observe(ctx context.Context, analyst *login, operator client.Config, options Options, record *history.Recorder, during func()) error {
 	fleetRuns := func() uint64 { return 0 }
 	if options.Fleet.Agents > 0 {
 		volunteers, err := startFleet(ctx, operator, options)

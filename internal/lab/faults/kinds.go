@@ -241,7 +241,7 @@ func replace(s *strike) error {
 		return err
 	}
 	if err := s.insist(func(ctx context.Context) (client.Pool, error) {
-		return s.operator.ReplaceCoordinator(ctx, old.Name, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
+		return s.operator.client().ReplaceCoordinator(ctx, old.Name, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
 	}); err != nil {
 		return fmt.Errorf("replacing %s with %s: %w", old.Name, recruit.Name, err)
 	}
@@ -259,7 +259,7 @@ func grow(s *strike) error {
 			return err
 		}
 		if err := s.insist(func(ctx context.Context) (client.Pool, error) {
-			return s.operator.AddCoordinator(ctx, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
+			return s.operator.client().AddCoordinator(ctx, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
 		}); err != nil {
 			return fmt.Errorf("adding %s: %w", recruit.Name, err)
 		}
@@ -270,10 +270,10 @@ func grow(s *strike) error {
 	s.hold()
 	for _, old := range shuffled(s.random, s.coordinators())[:2] {
 		if err := s.insist(func(ctx context.Context) (client.Pool, error) {
-			if pool, err := s.operator.Pool(ctx); err != nil || !slices.ContainsFunc(pool.Coordinators, func(c client.Coordinator) bool { return c.Name == old.Name }) {
+			if pool, err := s.operator.client().Pool(ctx); err != nil || !slices.ContainsFunc(pool.Coordinators, func(c client.Coordinator) bool { return c.Name == old.Name }) {
 				return pool, err
 			}
-			return s.operator.RemoveCoordinator(ctx, old.Name)
+			return s.operator.client().RemoveCoordinator(ctx, old.Name)
 		}); err != nil {
 			return fmt.Errorf("removing %s: %w", old.Name, err)
 		}

@@ -33,15 +33,15 @@ const (
 type load struct {
 	// name sets this run's keys and seeds apart from those of others on the same pool.
 	name   string
-	config client.Config
+	login  *login
 	record *history.Recorder
 	board  board
 }
 
 // runLoad keeps a pool busy while during runs. It then sees all jobs to their end, and reads the kept ones again.
-func runLoad(ctx context.Context, config client.Config, options Options, record *history.Recorder, during func()) error {
-	config.ReceiptPath = "" // each client shows its own last receipt
-	l := &load{name: strconv.FormatInt(time.Now().UnixMicro(), 36), config: config, record: record}
+func runLoad(ctx context.Context, account *login, options Options, record *history.Recorder, during func()) error {
+	config := account.current()
+	l := &load{name: strconv.FormatInt(time.Now().UnixMicro(), 36), login: account, record: record}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	ctx, stop := context.WithCancel(ctx)
 	var watching, working sync.WaitGroup
@@ -95,10 +95,8 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 }
 
 func (l *load) newWitness(name string, gateways []string) (witness, error) {
-	config := l.config
-	config.Gateways = gateways
-	pool, err := client.New(config)
-	return witness{name, pool, l.record}, err
+	user, err := l.login.through(gateways)
+	return witness{name, user, l.record}, err
 }
 
 // watch polls running jobs through one gateway.
@@ -110,9 +108,9 @@ func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
 		if !ok {
 			continue
 		}
-		op, method := history.Status, w.pool.Status
+		op, method := history.Status, (*client.Client).Status
 		if random.IntN(outputsOneIn) == 0 {
-			op, method = history.Outputs, w.pool.Outputs
+			op, method = history.Outputs, (*client.Client).Outputs
 		}
 		waiting, answered := context.WithCancel(ctx)
 		polls.Go(func() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"time"
@@ -36,7 +37,7 @@ func (s *strike) onHost(host *server, args ...string) (string, error) {
 
 func (s *strike) backUp(path string) error {
 	return s.insist(func(ctx context.Context) (client.Pool, error) {
-		_, err := atomicfile.Stream(path, 0o600, func(w io.Writer) error { return s.operator.Backup(ctx, w) })
+		_, err := atomicfile.Stream(path, 0o600, func(w io.Writer) error { return s.operator.client().Backup(ctx, w) })
 		return client.Pool{}, err
 	})
 }
@@ -106,12 +107,43 @@ func restore(s *strike) (err error) {
 	s.victims.each((*server).kill)
 
 	s.victims.each(func(victim *server) { err = errors.Join(err, emptyDisk(victim)) })
-	if _, unrestored := s.onHost(first, append([]string{"restore", backup}, folders...)...); errors.Join(err, unrestored) != nil {
+	printed, unrestored := s.onHost(first, append([]string{"restore", backup}, folders...)...)
+	token := printedToken.FindStringSubmatch(printed)
+	if errors.Join(err, unrestored) != nil {
 		return errors.Join(err, unrestored)
+	} else if token == nil {
+		return fmt.Errorf("the restore printed no token: %s", printed)
 	}
+	s.analyst.end()
+	s.operator.renew(token[1])
 	s.victims.each((*server).start)
 	s.record.Add(history.Entry{Outage: &history.Span{Began: began, Ended: s.record.Now()}})
 	s.Detail = "on " + first.Name
-	_, err = s.onHost(first, "recover")
-	return err
+	if _, err = s.onHost(first, "recover"); err != nil {
+		return err
+	}
+	return s.reissue()
+}
+
+var printedToken = regexp.MustCompile(`(?m)^token = '(\w+)'$`)
+
+// reissue gives the analysts a new token, once it has seen the restored pool refuse their old one.
+func (s *strike) reissue() error {
+	former, err := client.New(s.analyst.current())
+	if err != nil {
+		return err
+	}
+	defer former.Close()
+	return s.insist(func(ctx context.Context) (client.Pool, error) {
+		if _, err := former.Me(ctx); err == nil {
+			s.record.Troublef("a token from before the restore still works")
+		} else if !s.analyst.isLapse(former, err) {
+			return client.Pool{}, err
+		}
+		account, err := s.operator.client().NewToken(ctx, analystName)
+		if err == nil {
+			s.analyst.renew(account.Token)
+		}
+		return client.Pool{}, err
+	})
 }

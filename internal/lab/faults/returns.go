@@ -101,7 +101,7 @@ func (s *strike) promote(wanted *server) bool {
 		if leader := s.leader(); leader == wanted {
 			return true
 		} else if leader != nil {
-			_, _ = s.operator.Drain(s.ctx, leader.Name) // the next round shows what came of it
+			_, _ = s.operator.client().Drain(s.ctx, leader.Name) // the next round shows what came of it
 		}
 	}
 	return false

@@ -20,15 +20,24 @@ const retryPause = 100 * time.Millisecond
 // A witness is a real client that records each of its calls.
 type witness struct {
 	name   string
-	pool   *client.Client
+	user   *user
 	record *history.Recorder
 }
 
 // try makes one call. Only its time is the pool's: what the witness does with the reply comes after.
-func (w witness) try(call history.Call, send func() ([]client.Job, error)) history.Call {
+func (w witness) try(call history.Call, send func(*client.Client) ([]client.Job, error)) history.Call {
+	pool := w.user.client()
 	call.Client, call.Began = w.name, w.record.Now()
-	jobs, err := send()
+	jobs, err := send(pool)
+	for call.Op == history.Wait && w.user.isLapse(pool, err) { // its analyst waits on with the new config
+		time.Sleep(retryPause)
+		pool = w.user.client()
+		jobs, err = send(pool)
+	}
 	call.Ended, call.Outcome = w.record.Now(), outcomeOf(call.Op, err)
+	if call.Outcome == history.Other && w.user.isLapse(pool, err) {
+		call.Outcome = history.Refused
+	}
 	if err != nil {
 		call.Error = err.Error()
 		return call
@@ -45,29 +54,29 @@ func (w witness) note(call history.Call) history.Call {
 }
 
 // ask records one call whose reply is a job.
-func (w witness) ask(call history.Call, send func() (client.Job, error)) history.Call {
-	return w.note(w.try(call, func() ([]client.Job, error) {
-		job, err := send()
+func (w witness) ask(call history.Call, send func(*client.Client) (client.Job, error)) history.Call {
+	return w.note(w.try(call, func(pool *client.Client) ([]client.Job, error) {
+		job, err := send(pool)
 		return []client.Job{job}, err
 	}))
 }
 
 // about records one call of a method such as [client.Client.Status].
-func (w witness) about(ctx context.Context, op history.Op, id string, method func(context.Context, string) (client.Job, error)) history.Call {
-	return w.ask(history.Call{Op: op, Job: id}, func() (client.Job, error) { return method(ctx, id) })
+func (w witness) about(ctx context.Context, op history.Op, id string, method func(*client.Client, context.Context, string) (client.Job, error)) history.Call {
+	return w.ask(history.Call{Op: op, Job: id}, func(pool *client.Client) (client.Job, error) { return method(pool, ctx, id) })
 }
 
 func (w witness) wait(ctx context.Context, id string) history.Call {
-	return w.ask(history.Call{Op: history.Wait, Job: id}, func() (client.Job, error) { return w.pool.Wait(ctx, id, nil) })
+	return w.ask(history.Call{Op: history.Wait, Job: id}, func(pool *client.Client) (client.Job, error) { return pool.Wait(ctx, id, nil) })
 }
 
 func (w witness) delete(ctx context.Context, id string) history.Call {
-	return w.note(w.try(history.Call{Op: history.Delete, Job: id}, func() ([]client.Job, error) { return nil, w.pool.Delete(ctx, id) }))
+	return w.note(w.try(history.Call{Op: history.Delete, Job: id}, func(pool *client.Client) ([]client.Job, error) { return nil, pool.Delete(ctx, id) }))
 }
 
 func (w witness) export(ctx context.Context, id string) history.Call {
 	var file bytes.Buffer
-	call := w.try(history.Call{Op: history.Export, Job: id}, func() ([]client.Job, error) { return nil, w.pool.Export(ctx, id, &file) })
+	call := w.try(history.Call{Op: history.Export, Job: id}, func(pool *client.Client) ([]client.Job, error) { return nil, pool.Export(ctx, id, &file) })
 	if call.Outcome == history.OK {
 		call.Replay = replay(context.WithoutCancel(ctx), file.Bytes())
 	}
@@ -75,9 +84,9 @@ func (w witness) export(ctx context.Context, id string) history.Call {
 }
 
 func (w witness) list(ctx context.Context) history.Call {
-	return w.note(w.try(history.Call{Op: history.List}, func() (jobs []client.Job, err error) {
+	return w.note(w.try(history.Call{Op: history.List}, func(pool *client.Client) (jobs []client.Job, err error) {
 		for filter := (client.JobFilter{}); ; {
-			page, err := w.pool.Jobs(ctx, filter)
+			page, err := pool.Jobs(ctx, filter)
 			if jobs, filter.After = append(jobs, page.Jobs...), page.Next; err != nil || page.Next == "" {
 				return jobs, err
 			}

@@ -82,7 +82,13 @@ func (book *accountBook) putAccount(account *schema.Account) error {
 	}
 	book.outcome.newToken = old != nil && isHash(account.TokenHash) && !bytes.Equal(old.TokenHash, account.TokenHash)
 	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), book.time), old.GetSignOuts()
-	book.stampToken(old, account)
+	book.outcome.changedToken = old == nil || old.Lapsed != account.Lapsed || !bytes.Equal(old.TokenHash, account.TokenHash)
+	switch version := book.RulesVersion(); {
+	case version == stampRules:
+		book.stampToken(old, account)
+	case version > stampRules && book.outcome.changedToken:
+		account.TokenStamp, account.TokenEpoch = 0, book.pool.Epoch
+	}
 	book.indexAccount(account)
 	book.save(nameKey(accountKind, account.Name), account)
 	return nil

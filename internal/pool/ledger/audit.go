@@ -62,10 +62,7 @@ func (m AuditMark) IsIn(store Reader) (found bool, err error) {
 	return found, err
 }
 
-const (
-	submittedJob, stoppedAsJob   = "submitted job ", " early, as job "
-	gaveNewToken, revokedAccount = "gave account %q a new token", "revoked account %q"
-)
+const submittedJob, stoppedAsJob = "submitted job ", " early, as job "
 
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
@@ -91,7 +88,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return l.describeStop(l.Set(op.StopSet.Set))
 	case *schema.Command_PutAccount:
 		if l.outcome.newToken && l.RulesVersion() >= 4 {
-			return fmt.Sprintf(gaveNewToken, op.PutAccount.Name)
+			return fmt.Sprintf("gave account %q a new token", op.PutAccount.Name)
 		}
 		return describeAccount(op.PutAccount)
 	case *schema.Command_PutInvitation:
@@ -117,6 +114,10 @@ func (l *Ledger) describe(command *schema.Command) string {
 			return "vouched for " + l.describeWorker(op.Vouch.Worker)
 		}
 		return "stopped vouching for " + l.describeWorker(op.Vouch.Worker)
+	case *schema.Command_Confirm:
+		return "confirmed the earlier rights of " + l.describeWorker(op.Confirm)
+	case *schema.Command_EndRights:
+		return fmt.Sprintf("ended every token, invitation, share, pardon, vouching and place in a group, and gave operator %q a token", op.EndRights.Name)
 	case *schema.Command_NewEpoch:
 		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
 	case *schema.Command_RaiseRules:
@@ -126,6 +127,9 @@ func (l *Ledger) describe(command *schema.Command) string {
 	case *schema.Command_RevokeGateway:
 		return "revoked gateway " + op.RevokeGateway
 	case *schema.Command_Carry:
+		if l.RulesVersion() > stampRules {
+			return "noted the revoked invitations of another state of the pool"
+		}
 		return "noted the tokens and revoked invitations of another state of the pool"
 	case *schema.Command_HeartbeatMs:
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
@@ -175,7 +179,7 @@ func (book *workerBook) describeWorker(id uint32) string {
 
 func describeAccount(account *schema.Account) string {
 	if len(account.TokenHash) == 0 {
-		return fmt.Sprintf(revokedAccount, account.Name)
+		return fmt.Sprintf("revoked account %q", account.Name)
 	}
 	role := "analyst"
 	if account.Role == schema.Role_ROLE_OPERATOR {

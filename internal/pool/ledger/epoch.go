@@ -43,6 +43,7 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 	if err := l.useSecret(secret); err != nil {
 		return err
 	}
+	l.endUnlistedRights()
 	l.pool.Secret, l.pool.Halted, l.pool.Bucket = secret, "", ""
 	l.noteChoice(fork)
 	if !forks {
@@ -51,6 +52,7 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 	}
 	l.pool.Epoch = timeline.After(max(l.pool.Epoch, l.pool.ShownEpoch, min(fork.GetAfter(), timeline.MostClaimed)), secret)
 	l.pool.RetiredKeys = max(l.pool.RetiredKeys, fork.GetRetiredKeys())
+	l.dateRestoredToken()
 	return nil
 }
 

@@ -72,7 +72,7 @@ type Outcome struct {
 
 	// newToken says that an account which was there before has been given another token.
 	newToken bool
-	// changedToken says so too, or that its token has been revoked.
+	// changedToken says that an account has got a token, or lost one.
 	changedToken bool
 }
 
@@ -231,6 +231,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.noteKeys(op.NoteKeys)
 	case *schema.Command_Carry:
 		l.carry(op.Carry)
+	case *schema.Command_EndRights:
+		return l.endRights(op.EndRights)
 	case *schema.Command_NoteBucket:
 		l.pool.Bucket = op.NoteBucket
 	case *schema.Command_HeartbeatMs:
@@ -341,6 +343,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.comeBack(WorkerID(op.ComeBack))
 	case *schema.Command_Vouch:
 		return l.vouch(op.Vouch)
+	case *schema.Command_Confirm:
+		return l.confirm(WorkerID(op.Confirm))
 	case *schema.Command_Recall:
 		return l.recall(op.Recall)
 	case *schema.Command_Checked:

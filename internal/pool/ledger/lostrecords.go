@@ -127,7 +127,7 @@ func (p *patcher) takeTheirRecords(w Writer) error {
 			case accountKind:
 				account := &schema.Account{}
 				take = take && account.UnmarshalVT(value) == nil
-				account.TokenHash, account.TokenStamp = nil, account.TokenStamp-1 // or it would pass for revoked in any later restore
+				account.TokenHash, account.Lapsed = nil, account.Lapsed || isHash(account.TokenHash)
 				value = marshal(account)
 			case blobKind:
 			case packKind:

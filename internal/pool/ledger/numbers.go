@@ -79,9 +79,7 @@ func (book *workerBook) banKey(ban *schema.KeyBan) error {
 	if len(ban.PublicKey) != ed25519.PublicKeySize || book.WorkerByKey(ban.PublicKey) != nil {
 		return refuse("that machine has just joined: ask again")
 	}
-	if ban.Banned || book.KeyBanned(ban.PublicKey) {
-		book.stampBan(ban.PublicKey, ban.Stamp)
-	}
+	book.noteBan(ban.PublicKey, book.KeyBanned(ban.PublicKey), ban.Banned, ban.Stamp)
 	book.forgetKeyBan(ban.PublicKey)
 	if ban.Banned {
 		book.pool.BannedKeys = append(book.pool.BannedKeys, bytes.Clone(ban.PublicKey))

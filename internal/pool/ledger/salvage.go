@@ -35,6 +35,9 @@ type Harm struct {
 	// Records names the other kinds of which some may be lost, and Jobs has those that are known to be.
 	Records []string
 	Jobs    []Loss
+	// Joinings says that some of those decide whether a machine may join. LastEntries counts those of the log that are given up for it.
+	Joinings    bool
+	LastEntries int
 	// Undone is as [Refused.Endings], once the log has been applied.
 	Undone []Loss
 }
@@ -88,6 +91,8 @@ func Salvage(store Draft, gaps keyvalue.Gaps, donors []func(visit func(key, valu
 		return harm, err
 	}
 	harm = Harm{Spoilt: map[uint64]bool{}, Audit: gaps.Touch(AuditPrefix()), Records: kindsTouchedBy(gaps), Jobs: patched.lostJobs}
+	// An invitation is made and revoked by an account's request.
+	harm.Joinings = slices.ContainsFunc([]byte{invitationKind, workerKind, ownerKind, accountKind, requestKind}, func(kind byte) bool { return gaps.Touch([]byte{kind}) })
 	failed := store.Change(func(w Writer) { err = Reading(func() { l.doWithout(gaps, patched, &harm, w) }) })
 	return harm, cmp.Or(failed, err)
 }

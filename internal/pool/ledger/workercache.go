@@ -22,7 +22,7 @@ func (w *Worker) status() workerStatus { return workerStatus{true, w.isNotable()
 
 // isNotable reports whether the worker stays in memory for good, since some rules look at all such.
 func (w *Worker) isNotable() bool {
-	return w.Vouched() || len(w.Verdicts()) > 0 || !w.MayVote() || w.BannedAt() > 0
+	return w.Vouched() || len(w.Verdicts()) > 0 || !w.MayVote() || w.BannedAt() > 0 || w.Unconfirmed() != nil
 }
 
 func (book *workerBook) listingOf(w *Worker, status workerStatus) (l listing) {

@@ -153,6 +153,7 @@ func (l *Ledger) joinGroup(w *Worker, invitation *schema.Invitation) error {
 	}
 	l.useInvitation(invitation)
 	w.record.Group = invitation.Group
+	w.decide(func(u *schema.Unconfirmed) { u.Group = "" })
 	l.saveWorker(w)
 	return nil
 }
@@ -195,9 +196,8 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	}
 	lifted := w.record.Banned && !ban.Banned && l.RulesVersion() >= 4
 	l.stopAwaiting(w)
-	if ban.Banned || w.record.Banned {
-		l.stampBan(w.PublicKey(), ban.Stamp)
-	}
+	l.noteBan(w.PublicKey(), w.record.Banned, ban.Banned, ban.Stamp)
+	w.decide(func(u *schema.Unconfirmed) { u.Pardoned = false })
 	w.record.Banned = ban.Banned
 	if ban.Banned {
 		w.record.BannedAt, w.record.Streak = l.index, 0
@@ -257,18 +257,27 @@ func (l *Ledger) vouch(vouch *schema.Vouch) error {
 		return refuse("there is no worker %d", vouch.Worker)
 	}
 	l.clearObjections(w)
-	if w.record.Vouched != vouch.Vouched {
-		l.stopAwaiting(w)
-		w.record.Vouched = vouch.Vouched
-		l.vouched = slices.DeleteFunc(l.vouched, func(other *Worker) bool { return other == w })
-		if vouch.Vouched {
-			l.vouched = append(l.vouched, w)
-		}
-		l.saveWorker(w)
-		l.reviewVotesOf(w)
-	}
+	l.setVouched(w, vouch.Vouched)
 	l.outcome.Worker = w.id
 	return nil
+}
+
+func (l *Ledger) setVouched(w *Worker, vouched bool) {
+	if w.Unconfirmed().GetVouched() {
+		w.decide(func(u *schema.Unconfirmed) { u.Vouched = false })
+		l.saveWorker(w)
+	}
+	if w.record.Vouched == vouched {
+		return
+	}
+	l.stopAwaiting(w)
+	w.record.Vouched = vouched
+	l.vouched = slices.DeleteFunc(l.vouched, func(other *Worker) bool { return other == w })
+	if vouched {
+		l.vouched = append(l.vouched, w)
+	}
+	l.saveWorker(w)
+	l.reviewVotesOf(w)
 }
 
 // What other packages may read of a worker. They change none of it: only a command can.

@@ -92,6 +92,8 @@ type Command struct {
 	//	*Command_NoteBucket
 	//	*Command_NoteKeys
 	//	*Command_Carry
+	//	*Command_EndRights
+	//	*Command_Confirm
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -673,6 +675,24 @@ func (x *Command) GetCarry() *Carried {
 	return nil
 }
 
+func (x *Command) GetEndRights() *Account {
+	if x != nil {
+		if x, ok := x.Op.(*Command_EndRights); ok {
+			return x.EndRights
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirm() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return 0
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -927,6 +947,17 @@ type Command_Carry struct {
 	Carry *Carried `protobuf:"bytes,720,opt,name=carry,proto3,oneof"`
 }
 
+type Command_EndRights struct {
+	// Ends every right that lost writes may have taken away, and carries the one operator that the pool then has.
+	// A restore logs it under any version of the rules, since a coordinator that does not know it must stop.
+	EndRights *Account `protobuf:"bytes,840,opt,name=end_rights,json=endRights,proto3,oneof"`
+}
+
+type Command_Confirm struct {
+	// Carries a worker, which gets back what it has unconfirmed.
+	Confirm uint32 `protobuf:"varint,841,opt,name=confirm,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -1038,6 +1069,10 @@ func (*Command_NoteBucket) isCommand_Op() {}
 func (*Command_NoteKeys) isCommand_Op() {}
 
 func (*Command_Carry) isCommand_Op() {}
+
+func (*Command_EndRights) isCommand_Op() {}
+
+func (*Command_Confirm) isCommand_Op() {}
 
 // The request that a command comes from.
 type Origin struct {
@@ -2862,7 +2897,7 @@ type Ban struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Banned bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
-	// From version 6 on, a ban that is repeated after a restore keeps its BanStamp.
+	// Under version 6, a ban that is repeated after a restore may keep its BanStamp.
 	Stamp         int64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3787,7 +3822,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xf1\x14\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xca\x15\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -3856,7 +3891,10 @@ const file_command_proto_rawDesc = "" +
 	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
 	"noteBucket\x12\x1e\n" +
 	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeys\x121\n" +
-	"\x05carry\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedH\x00R\x05carryB\x04\n" +
+	"\x05carry\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedH\x00R\x05carry\x12:\n" +
+	"\n" +
+	"end_rights\x18\xc8\x06 \x01(\v2\x18.tidepool.schema.AccountH\x00R\tendRights\x12\x1b\n" +
+	"\aconfirm\x18\xc9\x06 \x01(\rH\x00R\aconfirmB\x04\n" +
 	"\x02opJ\x06\b\xc0\x02\x10\xc4\x02J\x06\b\xc5\x02\x10\xc6\x02J\x06\b\xc6\x02\x10\xc7\x02\"[\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
@@ -4176,43 +4214,44 @@ var file_command_proto_depIdxs = []int32{
 	31, // 33: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
 	32, // 34: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
 	44, // 35: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	5,  // 36: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	4,  // 37: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	45, // 38: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	9,  // 39: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	46, // 40: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	46, // 41: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	46, // 42: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	47, // 43: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	12, // 44: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	9,  // 45: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	13, // 46: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	15, // 47: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	47, // 48: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	13, // 49: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	47, // 50: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	48, // 51: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	9,  // 52: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	13, // 53: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	45, // 54: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	49, // 55: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	50, // 56: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	51, // 57: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	24, // 58: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	50, // 59: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	52, // 60: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	53, // 61: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	34, // 62: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	33, // 63: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	5,  // 64: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	42, // 65: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	41, // 66: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	41, // 67: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	42, // 36: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	5,  // 37: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	4,  // 38: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	45, // 39: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	9,  // 40: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	46, // 41: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	46, // 42: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	46, // 43: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	47, // 44: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	12, // 45: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	9,  // 46: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	13, // 47: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	15, // 48: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	47, // 49: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	13, // 50: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	47, // 51: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	48, // 52: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	9,  // 53: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	13, // 54: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	45, // 55: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	49, // 56: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	50, // 57: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	51, // 58: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	24, // 59: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	50, // 60: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	52, // 61: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	53, // 62: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	34, // 63: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	33, // 64: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	5,  // 65: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	42, // 66: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	41, // 67: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	41, // 68: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4278,6 +4317,8 @@ func file_command_proto_init() {
 		(*Command_NoteBucket)(nil),
 		(*Command_NoteKeys)(nil),
 		(*Command_Carry)(nil),
+		(*Command_EndRights)(nil),
+		(*Command_Confirm)(nil),
 	}
 	file_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -330,8 +330,12 @@ type Pool struct {
 	ForgotWorkers bool `protobuf:"varint,110,opt,name=forgot_workers,json=forgotWorkers,proto3" json:"forgot_workers,omitempty"`
 	// The public keys of machines that were banned before they joined.
 	BannedKeys [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
-	// From version 6 on, one for each machine that has been banned or let in again.
+	// Under version 6, one for each machine that has been banned or let in again.
 	BanStamps []*BanStamp `protobuf:"bytes,183,rep,name=ban_stamps,json=banStamps,proto3" json:"ban_stamps,omitempty"`
+	// From version 7 on, one for each machine that an operator has let in again since the last restore.
+	Pardons []*Pardon `protobuf:"bytes,840,rep,name=pardons,proto3" json:"pardons,omitempty"`
+	// It has been restored, and its own epoch has yet to begin.
+	Restoring bool `protobuf:"varint,841,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// The packs that have lost a user and are still listed, in order. They may hold chunks that nothing needs.
 	LoosePacks []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
 	// Every gateway that a leader has heard, by name.
@@ -567,6 +571,20 @@ func (x *Pool) GetBanStamps() []*BanStamp {
 		return x.BanStamps
 	}
 	return nil
+}
+
+func (x *Pool) GetPardons() []*Pardon {
+	if x != nil {
+		return x.Pardons
+	}
+	return nil
+}
+
+func (x *Pool) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
 }
 
 func (x *Pool) GetLoosePacks() []uint64 {
@@ -894,8 +912,12 @@ type Account struct {
 	QuotaBytes uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// How often it has signed out of the web page, which ends all its sessions.
 	SignOuts uint32 `protobuf:"varint,6,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
-	// From version 6 on, it orders the changes of its token, across restores too.
-	TokenStamp    int64 `protobuf:"varint,720,opt,name=token_stamp,json=tokenStamp,proto3" json:"token_stamp,omitempty"`
+	// Under version 6, it orders the changes of its token.
+	TokenStamp int64 `protobuf:"varint,720,opt,name=token_stamp,json=tokenStamp,proto3" json:"token_stamp,omitempty"`
+	// From version 7 on, the epoch in which it got its token.
+	TokenEpoch uint64 `protobuf:"varint,840,opt,name=token_epoch,json=tokenEpoch,proto3" json:"token_epoch,omitempty"`
+	// It has no token because the pool has lost writes, and not because an operator revoked it.
+	Lapsed        bool `protobuf:"varint,841,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +1008,20 @@ func (x *Account) GetTokenStamp() int64 {
 	return 0
 }
 
+func (x *Account) GetTokenEpoch() uint64 {
+	if x != nil {
+		return x.TokenEpoch
+	}
+	return 0
+}
+
+func (x *Account) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
 // When a key made the first and the last of some seals. All is text as they have it, which sorts by time.
 type SealDates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1050,7 +1086,7 @@ func (x *SealDates) GetLast() string {
 // What a restore or a rollback has lost, and a later restore may need.
 type Carried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the name, the role, and the token's hash and stamp.
+	// Under version 6. Only the name, the role, and the token's hash and stamp.
 	Tokens []*Account `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The hashes of revoked invitations.
 	Invitations   [][]byte `protobuf:"bytes,2,rep,name=invitations,proto3" json:"invitations,omitempty"`
@@ -1155,6 +1191,121 @@ func (x *BanStamp) GetStamp() int64 {
 	return 0
 }
 
+// The lifting of a ban.
+type Pardon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pardon) Reset() {
+	*x = Pardon{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pardon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pardon) ProtoMessage() {}
+
+func (x *Pardon) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pardon.ProtoReflect.Descriptor instead.
+func (*Pardon) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Pardon) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Pardon) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// What a machine had before the pool lost writes, and gets back only if an operator confirms it.
+type Unconfirmed struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Vouched bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Group   string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Its ban had been lifted. It is shut out meanwhile, but its votes stand.
+	Pardoned      bool `protobuf:"varint,3,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unconfirmed) Reset() {
+	*x = Unconfirmed{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unconfirmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unconfirmed) ProtoMessage() {}
+
+func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unconfirmed.ProtoReflect.Descriptor instead.
+func (*Unconfirmed) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Unconfirmed) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *Unconfirmed) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Unconfirmed) GetPardoned() bool {
+	if x != nil {
+		return x.Pardoned
+	}
+	return false
+}
+
 // A request that has had its answer.
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1170,7 +1321,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1333,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1346,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetKey() []byte {
@@ -1256,7 +1407,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1419,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1432,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1374,7 +1525,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1537,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1550,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Owner) GetName() string {
@@ -1475,7 +1626,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1638,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1651,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Census) GetJobs() uint64 {
@@ -1581,14 +1732,15 @@ type Worker struct {
 	// Sealed blocks on which volunteers have contradicted it since it was last vouched for.
 	Objections []*Verdict `protobuf:"bytes,420,rep,name=objections,proto3" json:"objections,omitempty"`
 	// How long leaders have seen nothing of it, as they last noted. They do so only in a pool that has shrunk.
-	AwaySeconds   uint32 `protobuf:"varint,430,opt,name=away_seconds,json=awaySeconds,proto3" json:"away_seconds,omitempty"`
+	AwaySeconds   uint32       `protobuf:"varint,430,opt,name=away_seconds,json=awaySeconds,proto3" json:"away_seconds,omitempty"`
+	Unconfirmed   *Unconfirmed `protobuf:"bytes,840,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1752,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1765,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1791,6 +1943,13 @@ func (x *Worker) GetAwaySeconds() uint32 {
 	return 0
 }
 
+func (x *Worker) GetUnconfirmed() *Unconfirmed {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 // A worker slipped on a first vote of a job, which is named by its first id.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,7 +1962,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1974,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1987,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1865,7 +2024,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2036,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2049,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1960,7 +2119,7 @@ type Slip struct {
 
 func (x *Slip) Reset() {
 	*x = Slip{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2131,7 @@ func (x *Slip) String() string {
 func (*Slip) ProtoMessage() {}
 
 func (x *Slip) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2144,7 @@ func (x *Slip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slip.ProtoReflect.Descriptor instead.
 func (*Slip) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Slip) GetWorker() uint32 {
@@ -2025,7 +2184,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2196,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2209,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2128,7 +2287,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2299,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2312,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2210,7 +2369,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2381,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2394,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2273,7 +2432,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2444,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2457,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2341,7 +2500,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2512,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2525,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2401,7 +2560,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2572,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2585,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2478,7 +2637,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2649,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2662,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2545,7 +2704,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2716,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2729,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2644,7 +2803,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2815,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2828,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2845,7 +3004,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3016,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3029,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2934,7 +3093,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3105,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3118,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Set) GetId() uint64 {
@@ -3119,7 +3278,7 @@ type AddedReader struct {
 
 func (x *AddedReader) Reset() {
 	*x = AddedReader{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3290,7 @@ func (x *AddedReader) String() string {
 func (*AddedReader) ProtoMessage() {}
 
 func (x *AddedReader) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3303,7 @@ func (x *AddedReader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedReader.ProtoReflect.Descriptor instead.
 func (*AddedReader) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddedReader) GetAnalyst() string {
@@ -3171,7 +3330,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3342,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3355,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3233,7 +3392,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3404,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3417,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settings) GetName() string {
@@ -3328,7 +3487,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3499,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3512,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3494,7 +3653,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3665,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3678,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3989,7 +4148,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4160,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4173,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -4059,7 +4218,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4230,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4243,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4144,7 +4303,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4315,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4328,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4211,7 +4370,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4382,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4395,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4266,7 +4425,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4437,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4450,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4321,7 +4480,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4492,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4505,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4396,7 +4555,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4567,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4580,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4502,7 +4661,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4673,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4686,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4571,7 +4730,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4742,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4755,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4631,7 +4790,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4802,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4815,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4689,7 +4848,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4860,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4873,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4771,7 +4930,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4942,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4955,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4919,7 +5078,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5090,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5103,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -5018,7 +5177,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5030,7 +5189,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5043,7 +5202,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -5101,7 +5260,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5272,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5285,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5173,7 +5332,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5344,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5357,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5260,7 +5419,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5431,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5444,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5388,7 +5547,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5559,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5572,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{49}
+	return file_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5560,7 +5719,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5731,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5744,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{50}
+	return file_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5613,8 +5772,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xe1\n" +
-	"\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xb4\v\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5648,7 +5806,9 @@ const file_record_proto_rawDesc = "" +
 	"\vbanned_keys\x18o \x03(\fR\n" +
 	"bannedKeys\x129\n" +
 	"\n" +
-	"ban_stamps\x18\xb7\x01 \x03(\v2\x19.tidepool.schema.BanStampR\tbanStamps\x12\x1f\n" +
+	"ban_stamps\x18\xb7\x01 \x03(\v2\x19.tidepool.schema.BanStampR\tbanStamps\x122\n" +
+	"\apardons\x18\xc8\x06 \x03(\v2\x17.tidepool.schema.PardonR\apardons\x12\x1d\n" +
+	"\trestoring\x18\xc9\x06 \x01(\bR\trestoring\x12\x1f\n" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x13\n" +
@@ -5681,7 +5841,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
 	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xf7\x01\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xb2\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -5693,7 +5853,10 @@ const file_record_proto_rawDesc = "" +
 	"quotaBytes\x12\x1b\n" +
 	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\x12 \n" +
 	"\vtoken_stamp\x18\xd0\x05 \x01(\x03R\n" +
-	"tokenStamp\"G\n" +
+	"tokenStamp\x12 \n" +
+	"\vtoken_epoch\x18\xc8\x06 \x01(\x04R\n" +
+	"tokenEpoch\x12\x17\n" +
+	"\x06lapsed\x18\xc9\x06 \x01(\bR\x06lapsed\"G\n" +
 	"\tSealDates\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
@@ -5704,7 +5867,15 @@ const file_record_proto_rawDesc = "" +
 	"\bBanStamp\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"q\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"=\n" +
+	"\x06Pardon\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"Y\n" +
+	"\vUnconfirmed\x12\x18\n" +
+	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
+	"\bpardoned\x18\x03 \x01(\bR\bpardoned\"q\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -5742,7 +5913,7 @@ const file_record_proto_rawDesc = "" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xa9\x06\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xea\x06\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -5773,7 +5944,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"objections\x18\xa4\x03 \x03(\v2\x18.tidepool.schema.VerdictR\n" +
 	"objections\x12\"\n" +
-	"\faway_seconds\x18\xae\x03 \x01(\rR\vawaySeconds\"/\n" +
+	"\faway_seconds\x18\xae\x03 \x01(\rR\vawaySeconds\x12?\n" +
+	"\vunconfirmed\x18\xc8\x06 \x01(\v2\x1c.tidepool.schema.UnconfirmedR\vunconfirmed\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\"\xd5\x01\n" +
@@ -6170,7 +6342,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6185,106 +6357,110 @@ var file_record_proto_goTypes = []any{
 	(*SealDates)(nil),       // 10: tidepool.schema.SealDates
 	(*Carried)(nil),         // 11: tidepool.schema.Carried
 	(*BanStamp)(nil),        // 12: tidepool.schema.BanStamp
-	(*Request)(nil),         // 13: tidepool.schema.Request
-	(*Invitation)(nil),      // 14: tidepool.schema.Invitation
-	(*Owner)(nil),           // 15: tidepool.schema.Owner
-	(*Census)(nil),          // 16: tidepool.schema.Census
-	(*Worker)(nil),          // 17: tidepool.schema.Worker
-	(*Doubt)(nil),           // 18: tidepool.schema.Doubt
-	(*Verdict)(nil),         // 19: tidepool.schema.Verdict
-	(*Slip)(nil),            // 20: tidepool.schema.Slip
-	(*Blob)(nil),            // 21: tidepool.schema.Blob
-	(*Pack)(nil),            // 22: tidepool.schema.Pack
-	(*Extent)(nil),          // 23: tidepool.schema.Extent
-	(*Object)(nil),          // 24: tidepool.schema.Object
-	(*Batch)(nil),           // 25: tidepool.schema.Batch
-	(*Crate)(nil),           // 26: tidepool.schema.Crate
-	(*Subtree)(nil),         // 27: tidepool.schema.Subtree
-	(*Upload)(nil),          // 28: tidepool.schema.Upload
-	(*Order)(nil),           // 29: tidepool.schema.Order
-	(*Reading)(nil),         // 30: tidepool.schema.Reading
-	(*Set)(nil),             // 31: tidepool.schema.Set
-	(*AddedReader)(nil),     // 32: tidepool.schema.AddedReader
-	(*ReadersProgress)(nil), // 33: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 34: tidepool.schema.Settings
-	(*Columns)(nil),         // 35: tidepool.schema.Columns
-	(*Job)(nil),             // 36: tidepool.schema.Job
-	(*EngineSample)(nil),    // 37: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 38: tidepool.schema.Recount
-	(*Checks)(nil),          // 39: tidepool.schema.Checks
-	(*Lapse)(nil),           // 40: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 41: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 42: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 43: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 44: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 45: tidepool.schema.Result
-	(*Failure)(nil),         // 46: tidepool.schema.Failure
-	(*Page)(nil),            // 47: tidepool.schema.Page
-	(*PageBlock)(nil),       // 48: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 49: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 50: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 51: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 52: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 53: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 54: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 55: tidepool.schema.AuditEntry
+	(*Pardon)(nil),          // 13: tidepool.schema.Pardon
+	(*Unconfirmed)(nil),     // 14: tidepool.schema.Unconfirmed
+	(*Request)(nil),         // 15: tidepool.schema.Request
+	(*Invitation)(nil),      // 16: tidepool.schema.Invitation
+	(*Owner)(nil),           // 17: tidepool.schema.Owner
+	(*Census)(nil),          // 18: tidepool.schema.Census
+	(*Worker)(nil),          // 19: tidepool.schema.Worker
+	(*Doubt)(nil),           // 20: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 21: tidepool.schema.Verdict
+	(*Slip)(nil),            // 22: tidepool.schema.Slip
+	(*Blob)(nil),            // 23: tidepool.schema.Blob
+	(*Pack)(nil),            // 24: tidepool.schema.Pack
+	(*Extent)(nil),          // 25: tidepool.schema.Extent
+	(*Object)(nil),          // 26: tidepool.schema.Object
+	(*Batch)(nil),           // 27: tidepool.schema.Batch
+	(*Crate)(nil),           // 28: tidepool.schema.Crate
+	(*Subtree)(nil),         // 29: tidepool.schema.Subtree
+	(*Upload)(nil),          // 30: tidepool.schema.Upload
+	(*Order)(nil),           // 31: tidepool.schema.Order
+	(*Reading)(nil),         // 32: tidepool.schema.Reading
+	(*Set)(nil),             // 33: tidepool.schema.Set
+	(*AddedReader)(nil),     // 34: tidepool.schema.AddedReader
+	(*ReadersProgress)(nil), // 35: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 36: tidepool.schema.Settings
+	(*Columns)(nil),         // 37: tidepool.schema.Columns
+	(*Job)(nil),             // 38: tidepool.schema.Job
+	(*EngineSample)(nil),    // 39: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 40: tidepool.schema.Recount
+	(*Checks)(nil),          // 41: tidepool.schema.Checks
+	(*Lapse)(nil),           // 42: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 43: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 44: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 45: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 46: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 47: tidepool.schema.Result
+	(*Failure)(nil),         // 48: tidepool.schema.Failure
+	(*Page)(nil),            // 49: tidepool.schema.Page
+	(*PageBlock)(nil),       // 50: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 51: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 52: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 53: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 54: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 55: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 56: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 57: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	8,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	6,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
 	12, // 2: tidepool.schema.Pool.ban_stamps:type_name -> tidepool.schema.BanStamp
-	11, // 3: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
-	10, // 4: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
-	7,  // 5: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	0,  // 6: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	9,  // 7: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
-	19, // 8: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	18, // 9: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	19, // 10: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	19, // 11: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
-	23, // 12: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	24, // 13: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	24, // 14: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	24, // 15: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	24, // 16: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 17: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	30, // 18: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 19: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	34, // 20: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 21: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	33, // 22: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	32, // 23: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
-	35, // 24: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	29, // 25: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	34, // 26: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 27: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	45, // 28: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	46, // 29: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	19, // 30: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	38, // 31: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	37, // 32: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	42, // 33: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	20, // 34: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	39, // 35: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 36: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	40, // 37: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	19, // 38: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	48, // 39: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	53, // 40: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	54, // 41: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	52, // 42: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	44, // 43: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	49, // 44: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	50, // 45: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	51, // 46: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	41, // 47: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	46, // 48: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	24, // 49: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	13, // 3: tidepool.schema.Pool.pardons:type_name -> tidepool.schema.Pardon
+	11, // 4: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
+	10, // 5: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
+	7,  // 6: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	0,  // 7: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	9,  // 8: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
+	21, // 9: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	20, // 10: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	21, // 11: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	14, // 12: tidepool.schema.Worker.unconfirmed:type_name -> tidepool.schema.Unconfirmed
+	21, // 13: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	25, // 14: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	26, // 15: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	26, // 16: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	26, // 17: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	26, // 18: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 19: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	32, // 20: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 21: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	36, // 22: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 23: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	35, // 24: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	34, // 25: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
+	37, // 26: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	31, // 27: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	36, // 28: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 29: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	47, // 30: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	48, // 31: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	21, // 32: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	40, // 33: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	39, // 34: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	44, // 35: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	22, // 36: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	41, // 37: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 38: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	42, // 39: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	21, // 40: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	50, // 41: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	55, // 42: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	56, // 43: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	54, // 44: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	46, // 45: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	51, // 46: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	52, // 47: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	53, // 48: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	43, // 49: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	48, // 50: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	26, // 51: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6292,15 +6468,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[31].OneofWrappers = []any{}
-	file_record_proto_msgTypes[41].OneofWrappers = []any{}
+	file_record_proto_msgTypes[33].OneofWrappers = []any{}
+	file_record_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,7 @@ def restore(backup: str) -> None:
     kill("c1")
     time.sleep(1)
     shutil.rmtree(data("c1"))
-    operator.must("restore", backup, *host)
+    operator.restore(backup, *host)
     start("c1")
     operator.insist("recover", *host)
     need(all_up(1), "the restored pool did not start")
