@@ -59,7 +59,11 @@ func (s *sheet) orAsText(c *column) string {
 		names = append(names, strconv.Quote(name))
 	}
 	names = append(names, strconv.Quote(c.heading))
-	return fmt.Sprintf("If the model reads this column as text, put this line at the top of the job file: text_columns = [%s]", strings.Join(names, ", "))
+	step := "put this line at the top of the job file"
+	if len(s.textColumns) > 0 {
+		step = "add it to the job file's list"
+	}
+	return fmt.Sprintf("If the model reads this column as text, %s: text_columns = [%s]", step, strings.Join(names, ", "))
 }
 
 // withDecimalPoint also notes what [sheet.checkPoints] needs.

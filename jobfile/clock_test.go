@@ -52,27 +52,32 @@ func TestShardsThatSeedFromTheClockDiffer(t *testing.T) {
 		}`))
 	for want, clocks := range map[int]*bool{50: nil, 1: new(false)} {
 		spec.ShardClocks = clocks
-		job, err := jobfile.New(spec)
-		if err != nil {
-			t.Fatal(err)
-		}
-		runner, err := job.Runner(sandbox.DefaultEngine)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer runner.Close()
-		value, err := runner.Job(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		draws, x := map[float64]bool{}, value.Outputs()["x"]
-		for row := range x.Rows() {
-			draws[x.Float(row, 0)] = true
-		}
-		if len(draws) != want {
-			t.Errorf("50 shards drew %d different numbers, not %d", len(draws), want)
+		if draws := distinctDraws(t, spec); draws != want {
+			t.Errorf("50 shards drew %d different numbers, not %d", draws, want)
 		}
 	}
+}
+
+func distinctDraws(t *testing.T, spec jobfile.Spec) int {
+	t.Helper()
+	job, err := jobfile.New(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	runner, err := job.Runner(sandbox.DefaultEngine)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer runner.Close()
+	value, err := runner.Job(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	draws, x := map[float64]bool{}, value.Outputs()["x"]
+	for row := range x.Rows() {
+		draws[x.Float(row, 0)] = true
+	}
+	return len(draws)
 }
 
 func TestOnlyAKernelThatAsksTheTimeGetsNewHashes(t *testing.T) {

@@ -98,7 +98,8 @@ func (s *sheet) readRow(row []string, columns []*column, cells []string) (err er
 func (s *sheet) checkCount(rows, cases uint64, key string) error {
 	if rows == 0 {
 		return errors.New("it has no rows below its header")
-	} else if rows == cases {
+	}
+	if rows == cases {
 		return nil
 	}
 	show := func(row []string) string { return strings.Join(row[:len(s.Header)], string(s.Separator)) }

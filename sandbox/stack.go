@@ -84,9 +84,10 @@ func newCallGraph(m *wasm.Module) callGraph {
 		body, _ := m.Check(&m.Functions[i])
 		g.frames[node] = frameBytes(m, body)
 		for _, in := range body.Instructions {
-			if in.Op == wasm.Call {
+			switch in.Op {
+			case wasm.Call:
 				g.callees[node] = append(g.callees[node], in.A)
-			} else if in.Op == wasm.CallIndirect {
+			case wasm.CallIndirect:
 				g.callees[node] = append(g.callees[node], indirect(m.Types[in.A]))
 			}
 		}

@@ -36,8 +36,8 @@ func (f *folder) companion(other, extension string, read func(rawFile) ([]byte, 
 
 // checkBeside refuses a companion that is a link to elsewhere. The study file does not name it, yet the export would hold it.
 func checkBeside(companion, other string) error {
-	if _, notALink := os.Readlink(companion); notALink != nil {
-		return nil
+	if info, err := os.Lstat(companion); err != nil || info.Mode()&os.ModeSymlink == 0 {
+		return err
 	}
 	target, err := filepath.EvalSymlinks(other)
 	if err != nil || syspath.Holds(filepath.Dir(companion), companion) || syspath.Holds(filepath.Dir(target), companion) {
