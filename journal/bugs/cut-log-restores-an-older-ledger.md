@@ -8,8 +8,10 @@
 
 **Fix.** A store is opened and ranked by itself. A log that ends before its store, or within a write, may have gone further. That is a loss, unless each majority of the coordinators has one whose log is whole.
 
-**Cost.** A write that a power cut has torn looks the same, so such a folder alone now needs `--accept-loss`. A cut that falls exactly between two writes, after the store's last entry, leaves the same bytes as an earlier copy, and cannot be seen.
+That left a cut that falls exactly between two writes, since the segment then has the very bytes that it once had. So `log/END` now says how far the log has come. It is written after each sync, and is not synced itself. A log that ends before that is damaged: a restore names it, and a coordinator that starts on it rejoins, or stops if it is alone. It leaves the files as they are, so a restore that follows still sees the cut.
 
-**Test.** `TestASoundStoreOutlivesItsLog` and `TestDamagedLogsMakeUpForEachOther`.
+**Cost.** A write that a power cut has torn looks like a cut, and so may a copy of a running coordinator's folder. Such a folder alone needs `--accept-loss`. Each batch takes one more write of 41 bytes to the page cache, and the tally one fewer.
 
-**What stays open.** That last case. The seeded test of damage lost a job unnamed once in 3,000 cases, after a cut of the log, and this is the likely cause. No reader of the folder can tell it from a folder that was stopped there, since both have the same bytes. A note of the log's end in another file would show it, and was not tried. `TestKnownBug_cut_log_restores_an_older_ledger`, in `internal/replica`, is expected to fail.
+**What it cannot see.** A power cut can set `END` back by the seconds that the system had not written yet. A cut of just those writes, in the same folder, then goes unnamed. Only a second sync for each commit would close that. Folders of earlier releases have no `END` until this one has run on them.
+
+**Tests.** `TestEveryCutOfALogIsNamed`, `TestASoundStoreOutlivesItsLog` and `TestDamagedLogsMakeUpForEachOther`, in `internal/replica`. `TestALogThatIsCutBetweenTwoWritesIsDamaged`, in `internal/replica/wal`.

@@ -26,6 +26,7 @@ const (
 	kindContinued            // empty; proves that a later segment was made
 	kindNote                 // the caller's note, after the header and in some batches
 	kindEnd                  // u64 index, u64 term of the last entry; starts a batch that has no entries
+	kindReach                // three u64, as in reach; in no segment
 )
 
 const entryHead = 1 + 8 + 8 + 1

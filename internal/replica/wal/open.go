@@ -89,6 +89,8 @@ func (l *Log) replay(numbers []uint64) (Found, error) {
 		return Found{}, err
 	} else if r.inHole {
 		return Found{}, r.damage
+	} else if err := r.checkReach(); err != nil {
+		return Found{}, err
 	}
 	identity, err := l.identity(path)
 	if err != nil {

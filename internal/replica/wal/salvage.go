@@ -45,6 +45,11 @@ func Salvage(fs vfs.FS, dir string) Remains {
 			r.meetHole(err)
 		}
 	}
+	if !r.inHole {
+		if err := r.checkReach(); err != nil {
+			r.meetHole(err)
+		}
+	}
 	r.keepStretch()
 	return Remains{Stretches: r.stretches, State: r.state, Note: r.note, Damage: r.damage, Open: r.inHole}
 }

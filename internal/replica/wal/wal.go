@@ -42,10 +42,11 @@ type Log struct {
 	stamp  uint64 // the identity of the format file
 
 	// Only the writer uses these.
-	header header
-	file   vfs.File
-	out    framer
-	note   []byte
+	header    header
+	file      vfs.File
+	reachFile vfs.File
+	out       framer
+	note      []byte
 	// repeatsNote says that the next batch must have the note too.
 	repeatsNote bool
 
@@ -243,12 +244,5 @@ func (l *Log) IndexKeeping(bytes int) uint64 {
 	return l.base.Index
 }
 
-// Close releases the log's file.
-func (l *Log) Close() error {
-	if l.file == nil {
-		return nil
-	}
-	file := l.file
-	l.file = nil
-	return file.Close()
-}
+// Close releases the log's files.
+func (l *Log) Close() error { return errors.Join(closeFile(&l.file), closeFile(&l.reachFile)) }

@@ -36,6 +36,9 @@ func (l *Log) Append(entries []*pb.Entry, state []byte) error {
 	}
 	current.bytes = end
 	l.mu.Unlock()
+	if err := l.noteReach(end, l.last()); err != nil {
+		return err
+	}
 	if current.bytes >= l.limits.SegmentBytes {
 		return l.Rotate(state)
 	}
@@ -137,8 +140,14 @@ func (l *Log) startSegment(base Position, kept []*segment, state []byte) error {
 	l.base, l.slots = base, l.slots[dropped:]
 	l.segments = append(slices.Clone(kept), &segment{h.Number, l.header.salt(), l.out.synced})
 	l.mu.Unlock()
-	if previous == nil {
-		return nil
+	if err := l.openReach(); err != nil {
+		return err
+	}
+	if err := l.noteReach(l.out.synced, last.Index); err != nil {
+		return err
+	}
+	if previous == nil { // the note of the log that this replaces may be ahead of it
+		return l.reachFile.SyncData()
 	}
 	return l.markContinued(previous)
 }
