@@ -13,7 +13,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -107,6 +109,28 @@ func startPoolWithABucket(t *testing.T) (testPool, *mockbucket.Bucket) {
 
 func hasInBucket(bucket *mockbucket.Bucket, data []byte) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(bucket.Files())), func(file string) bool { return strings.Contains(file, string(data[:64])) })
+}
+
+func TestADeletedJobsFileGoesFromABucketThatWasDownUntilAfterARestart(t *testing.T) {
+	tier.Long(t)
+	const size = 1 << 20
+	p, bucket := startPoolWithABucket(t)
+	job, own := p.analyst.job("submit", writeTiles(t, 1, size, 1), "--wait").ID, noise(size, 0)
+	var denied atomic.Bool
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusForbidden)
+			denied.Store(denied.Load() || strings.Contains(bucket.Files()[strings.TrimPrefix(r.URL.Path, "/floods/")], string(own[:64])))
+		}
+		return r.Method == http.MethodDelete
+	})
+	must(0, p.analyst.Delete(t.Context(), job))
+	pooltest.Eventually(t, "the pool tried to delete the file", denied.Load)
+	time.Sleep(11 * time.Second) // until the store is flushed, so that no start applies the deletion again
+	p.Stop()
+	bucket.SetFault(nil)
+	resumePool(t, launch.Options{Dir: p.Dir})
+	pooltest.Eventually(t, "the file left the bucket", func() bool { return !hasInBucket(bucket, own) })
 }
 
 // The pack is trimmed twice. A pool that is restored from a data folder from before that must find the inputs of the job that nobody deleted.

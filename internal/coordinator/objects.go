@@ -33,14 +33,19 @@ func (c *Core) useLedger(l *ledger.Ledger) {
 	if c.config.Inventory == nil {
 		return
 	}
-	c.config.Inventory.Replace(c.changeOf(slices.Collect(l.Objects())))
+	c.config.Inventory.Replace(c.changeOf(slices.AppendSeq(l.Dropped(), l.Objects())))
 }
 
 // followObjects tells the inventory what a command has done.
 func (c *Core) followObjects(outcome ledger.Outcome) {
-	if c.config.Inventory != nil {
-		c.config.Inventory.Follow(c.changeOf(outcome.Objects))
+	if c.config.Inventory == nil {
+		return
 	}
+	change := c.changeOf(outcome.Objects)
+	for _, name := range outcome.Erased {
+		change.Erased = append(change.Erased, objects.Name(name))
+	}
+	c.config.Inventory.Follow(change)
 }
 
 // changeOf says how the ledger now stands to some objects.

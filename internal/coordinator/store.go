@@ -64,6 +64,23 @@ func (a bucketAddress) Note(ctx context.Context, bucket string) error {
 	return err
 }
 
+func (a bucketAddress) NoteErased(ctx context.Context, bucket string, names []objects.Name) error {
+	var keepsNames bool
+	err := a.c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		keepsNames = l.KeepsDropped() && l.Pool().Bucket == bucket
+		return nil
+	})
+	if err != nil || !keepsNames {
+		return err
+	}
+	erased := &schema.Erased{}
+	for _, name := range names {
+		erased.Objects = append(erased.Objects, objectOf(name))
+	}
+	_, err = a.c.Do(ctx, &schema.Command{Op: &schema.Command_Erased{Erased: erased}})
+	return err
+}
+
 // group has one member for each name, though a coordinator is two while it changes disks.
 // A seat that no disk has filled holds nothing, so nobody waits to hear whether it has an object.
 func (c *Coordinator) group() objects.Group {
@@ -138,7 +155,7 @@ type reports struct{ c *Coordinator }
 func (r reports) Reports() []objects.Report { return r.c.objects.Reports() }
 
 // PutObject puts data on a majority of disks, or in the bucket, and then does the command that
-// refers to it. The error may also be [objects.ErrFull]. If the command is not done, the object is deleted.
+// refers to it. The error may also be [objects.ErrFull]. If the command is not done, the object is deleted, though from a bucket only after 30 days.
 func (c *Coordinator) PutObject(ctx context.Context, data []byte, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
 	return c.putAndName(ctx, data, c.objects.Put, command)
 }

@@ -13,6 +13,8 @@ type Address interface {
 	// Noted is empty on a coordinator that does not lead.
 	Noted() (bucket string, mayChange bool)
 	Note(ctx context.Context, bucket string) error
+	// NoteErased lets the ledger forget dropped objects, if that is the bucket which it has noted.
+	NoteErased(ctx context.Context, bucket string, names []Name) error
 }
 
 func (s *Store) hasAll() bool {

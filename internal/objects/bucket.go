@@ -45,8 +45,6 @@ type Bucket struct {
 
 const defaultRegion = "us-east-1"
 
-var errNotTheBucket = errors.New("something else answers in its place, such as a proxy")
-
 // OpenBucket checks the settings, but does not call the server.
 func OpenBucket(config BucketConfig) (*Bucket, error) {
 	at, err := url.Parse(config.URL)
@@ -68,7 +66,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*at), defaultRegion)
 	b.client, err = minio.New(at.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
-		Secure: at.Scheme == "https", Region: region, Transport: transport, MaxRetries: tries,
+		Secure: at.Scheme == "https", Region: region, Transport: genuineOnly{transport}, MaxRetries: tries,
 	})
 	if err != nil {
 		return nil, err
@@ -132,10 +130,7 @@ func (b *Bucket) put(ctx context.Context, key string, data []byte) error {
 	defer stop()
 	// The server checks the MD5, so it cannot acknowledge other bytes.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
-	stored, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
-	if err == nil && stored.ETag == "" {
-		err = fmt.Errorf("%w: a write was answered without an ETag", errNotTheBucket)
-	}
+	_, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
 	return b.explain(err)
 }
 
@@ -160,14 +155,15 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 			return nil, err
 		}
 	}
-	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, folder+name.String(), options)
+	key := folder + name.String()
+	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, key, options)
 	switch refusal := minio.ToErrorResponse(err); {
-	case refusal.Code == minio.NoSuchKey && refusal.XMLName.Local == "": // the client makes that code up for any 404
-		return nil, b.explain(fmt.Errorf("%w: a read got status 404 without S3's error", errNotTheBucket))
-	case refusal.Code == minio.NoSuchKey:
+	case isNoSuchKey(err):
 		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+	case refusal.Code == minio.NoSuchKey:
+		return nil, b.explain(fmt.Errorf("%w: a read got status 404 without S3's error", errNotTheBucket))
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+		return nil, b.blameLength(ctx, key, name)
 	case err != nil:
 		return nil, b.explain(cmp.Or(context.Cause(ctx), err))
 	}
@@ -176,8 +172,9 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 	if header.Get("Content-Range") == "" { // a proxy may answer a range with the whole
 		before = int64(part.Offset)
 	}
-	if info.Size >= 0 && info.Size < before+int64(part.Length) { // it is -1 for an answer that comes in chunks
-		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	length := statedLength(info, header)
+	if length >= 0 && length != int64(name.Size) {
+		return nil, b.blameLength(ctx, key, name)
 	}
 	data := make([]byte, before+int64(part.Length))
 	for piece := range slices.Chunk(data, pieceBytes) {
@@ -186,7 +183,21 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 		}
 		moved()
 	}
+	if length < 0 && header.Get("Content-Range") == "" { // the whole comes in chunks, so only its end shows its length
+		rest := int64(name.Size) - int64(len(data))
+		if more, err := io.Copy(io.Discard, io.LimitReader(body, rest+1)); err != nil {
+			return nil, b.explain(cmp.Or(context.Cause(ctx), err))
+		} else if more != rest {
+			return nil, b.blameLength(ctx, key, name)
+		}
+	}
 	return data[before:], nil
+}
+
+// isNoSuchKey needs S3's own error, since the client makes that code up for any 404.
+func isNoSuchKey(err error) bool {
+	refusal := minio.ToErrorResponse(err)
+	return refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != ""
 }
 
 // Delete implements [Shelf].
@@ -197,7 +208,10 @@ func (b *Bucket) Delete(ctx context.Context, name Name) error {
 func (b *Bucket) remove(ctx context.Context, key string) error {
 	ctx, stop := context.WithTimeout(ctx, transferPatience)
 	defer stop()
-	return b.explain(b.client.RemoveObject(ctx, b.bucket, key, minio.RemoveObjectOptions{}))
+	if err := b.client.RemoveObject(ctx, b.bucket, key, minio.RemoveObjectOptions{}); !isNoSuchKey(err) { // which some stores send
+		return b.explain(err)
+	}
+	return nil
 }
 
 func namesAmong(keys []string) (names []Name) {

@@ -120,18 +120,15 @@ func TestAProxysAnswerIsNotTakenForTheBuckets(t *testing.T) {
 func TestAPartFromABucketIsThatPartOrAnError(t *testing.T) {
 	const whole = "0123456789"
 	read := func(stored string, heedsRange bool) ([]byte, error) {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		bucket, name := startMockBucket(t), NameOf(1, []byte(whole))
+		bucket.Put("pool/0/"+name.String(), stored)
+		bucket.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
 			if !heedsRange {
 				r.Header.Del("Range")
 			}
-			http.ServeContent(w, r, "", time.Now(), strings.NewReader(stored))
-		}))
-		defer server.Close()
-		b, err := OpenBucket(BucketConfig{URL: server.URL + "/floods", AccessKey: "a", SecretKey: "s"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return b.Read(t.Context(), NameOf(1, []byte(whole)), Range{Offset: 6, Length: 3})
+			return false
+		})
+		return must(OpenBucket(*bucket.config("pool"))).Read(t.Context(), name, Range{Offset: 6, Length: 3})
 	}
 	for _, heedsRange := range []bool{true, false} {
 		if part, err := read(whole, heedsRange); string(part) != "678" || err != nil {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
 // A folder in a bucket outlives the disks that name it. Coordinators that are started on earlier
@@ -21,7 +20,7 @@ import (
 //
 // A later state may also have ended before its floor rose. Its last objects then look just like those of puts that
 // a crash has cut short. So a pool that knows its disks to be copies gives each such object a keptMark, and never deletes it.
-// Any other pool that has restarted whole gives it a [doubt].
+// Any other pool gives it a [doubt].
 const (
 	floorMark = "floor-%d"
 	forkMark  = "used-by-two-states"
@@ -62,8 +61,6 @@ type claim struct {
 	spent []forward
 	// made says that this coordinator has claimed some folder since it started.
 	made bool
-	// madeElsewhere says that it has seen another that had.
-	madeElsewhere atomic.Bool
 
 	// written are the marks of the floor that it has left since it last cleared old ones away. A put needs them during a listing too.
 	writtenMu sync.Mutex
@@ -98,15 +95,17 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 		}
 		found.forked = true
 	}
-	if !c.made && !found.forked {
-		if err := s.spareUnexplained(ctx, folder, namesAmong(keys), &found); err != nil {
+	if !c.made && !found.forked && s.Group().FromCopies {
+		if err := s.keepUnknown(ctx, folder, namesAmong(keys), &found); err != nil {
 			return err
 		}
 	}
-	found.doubts = s.endDoubts(ctx, folder, namesAmong(keys), found.doubts)
 	c.made, c.epoch, c.marks, c.spent = true, epoch, found, s.spentAmong(found, namesAmong(keys))
 	finish(namesAmong(keys))
 	s.Inventory.setClaimed(epoch, found)
+	if !found.forked {
+		s.reviewDoubts(ctx, folder, namesAmong(keys), found)
+	}
 	return nil
 }
 

@@ -29,7 +29,7 @@ func TestAnEarlierStateDeletesNothingFromTheBucket(t *testing.T) {
 		bucket.Put("pool/0/floor-2", "")
 		bucket.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { w.WriteHeader(http.StatusForbidden); return true })
 		h := startHolders(t, 1, bucket.config("pool"))[0]
-		h.Inventory.Replace(Change{Floor: floor})
+		h.Inventory.Replace(Change{Floor: floor, Dropped: []Name{name}})
 		if h.Inventory.Claimed() {
 			t.Fatal("the floor may rise before the folder has been seen")
 		}
@@ -41,7 +41,7 @@ func TestAnEarlierStateDeletesNothingFromTheBucket(t *testing.T) {
 			t.Fatalf("from floor %d: the object is kept: %v; %+v", floor, h.has(name), h.Report())
 		}
 		// The next leader has the floor of the mark, and must know all the same.
-		h.Inventory.Replace(Change{Floor: 3})
+		h.Inventory.Replace(Change{Floor: 3, Dropped: []Name{name}})
 		eventually(t, "the folder was claimed again", h.Inventory.Claimed)
 		if h.deleteDead(t.Context()); h.has(name) != rolledBack {
 			t.Errorf("from floor %d, after a restart: the object is kept: %v", floor, h.has(name))
@@ -334,7 +334,7 @@ func TestARestartedPoolKeepsWhatALaterStateStoredUnderTheSameFloor(t *testing.T)
 		bucket.Put("pool/7/"+later.String(), "depths")
 		for start, floor := range []uint64{2, 3} { // the second is a plain restart
 			bucket.Put("pool/7/"+dropped.String(), "old")
-			s := h.restarted(t, Change{Epoch: 7, Floor: floor}, fromCopies && start == 0)
+			s := h.restarted(t, Change{Epoch: 7, Floor: floor, Dropped: []Name{dropped}}, fromCopies && start == 0)
 			eventually(t, "what was dropped was deleted", func() bool { return !has(dropped) })
 			s.Inventory.Follow(Change{Epoch: 7, Floor: 3})
 			if s.deleteDead(t.Context()); !has(later) || s.Report().Forked {

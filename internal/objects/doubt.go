@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-// Hosts that have gone back to snapshots of themselves look just like hosts that have all restarted. An object that
-// their ledger does not know may then be a later state's last, or that of a put which the stop has cut short.
-// The one must stay and the other must go, so each stays for doubtTime. Its doubt is the name of an empty file.
+// A bucket outlives the disks that name it, so an object that the ledger does not know may be a later state's. Hosts
+// that have gone back to snapshots of themselves cannot tell that from an object whose put was given up. The one must stay,
+// and the other must go with its job. So each stays for doubtTime, from the first listing that finds it below the floor.
+// Its doubt is the name of an empty file.
 type doubt struct {
 	since int64 // in Unix seconds
 	name  Name
@@ -37,35 +38,38 @@ func doubtsAmong(keys []string) (doubts []doubt) {
 	return doubts
 }
 
-// spareUnexplained is for the first listing since this coordinator started.
-func (s *Store) spareUnexplained(ctx context.Context, folder string, listed []Name, found *marks) error {
-	fromCopies := s.Group().FromCopies
-	if !fromCopies && s.claim.madeElsewhere.Load() {
-		return nil
-	}
-	for _, name := range s.Inventory.unexplainedAmong(listed) {
-		mark := keptMark + name.String()
-		if fromCopies {
-			found.kept = append(found.kept, name)
-		} else {
-			d := doubt{time.Now().Unix(), name}
-			mark, found.doubts = d.String(), append(found.doubts, d)
-		}
-		s.Logger.Warn("an object may belong to a later state of this pool, so it stays in the bucket", "mark", folder+mark)
-		if err := s.Bucket.put(ctx, folder+mark, nil); err != nil && fromCopies {
+// keepUnknown is for the first listing of a pool that has gone on from copies of its disks. What is too new for those is never deleted.
+func (s *Store) keepUnknown(ctx context.Context, folder string, listed []Name, found *marks) error {
+	recent, _ := s.Inventory.unknownAmong(listed)
+	for _, name := range recent {
+		mark := folder + keptMark + name.String()
+		s.Logger.Warn("an object may belong to a later state of this pool, so it stays in the bucket", "mark", mark)
+		if err := s.Bucket.put(ctx, mark, nil); err != nil {
 			return err
-		} // a full bucket may refuse a doubt, and gets room only once it is claimed
+		}
+		found.kept = append(found.kept, name)
 	}
 	return nil
 }
 
-// endDoubts returns those that still stand. One ends early once the ledger has taken its object after all.
-func (s *Store) endDoubts(ctx context.Context, folder string, listed []Name, doubts []doubt) []doubt {
-	return slices.DeleteFunc(doubts, func(d doubt) bool {
-		ends := time.Since(time.Unix(d.since, 0)) > doubtTime || s.Inventory.isWanted(d.name) || !slices.Contains(listed, d.name)
-		if ends {
-			_ = s.Bucket.remove(ctx, folder+d.String()) // or the next listing finds it again
+// reviewDoubts gives each unknown object its doubt, and gives up those whose time is over. Whatever fails is left to the next listing.
+func (s *Store) reviewDoubts(ctx context.Context, folder string, listed []Name, found marks) {
+	_, passed := s.Inventory.unknownAmong(listed)
+	passed = slices.DeleteFunc(passed, setOf(found.kept).has)
+	isListed, doubted := setOf(listed), set{}
+	for _, d := range found.doubts {
+		switch doubted.add(d.name); {
+		case !isListed.has(d.name) || s.Inventory.isWanted(d.name):
+			_ = s.Bucket.remove(ctx, folder+d.String())
+		case time.Since(time.Unix(d.since, 0)) > doubtTime:
+			s.Inventory.giveUp(d.name)
 		}
-		return ends
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	each(slices.DeleteFunc(passed, doubted.has), func(name Name) {
+		if s.Bucket.put(ctx, folder+doubt{time.Now().Unix(), name}.String(), nil) != nil {
+			stop() // a full bucket would refuse them all
+		}
 	})
 }

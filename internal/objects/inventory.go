@@ -74,9 +74,9 @@ type Inventory struct {
 	shelfPerEpoch bool
 	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
 	claimed, forked bool
-	kept, doubted   set
-	// justDropped are those that the ledger has dropped before the floor passed them.
-	justDropped set
+	kept            set
+	// dropped are those that the ledger has named as such, until they are erased. Nothing else dies on such a shelf: see doubt.go.
+	dropped set
 	// pinnedElsewhere is as [Pin.below], for the backups that the coordinators report.
 	pinnedElsewhere uint64
 	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
@@ -86,7 +86,7 @@ type Inventory struct {
 
 // NewInventory returns one that wants and holds nothing.
 func NewInventory() *Inventory {
-	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, justDropped: set{}, pins: map[*Pin]bool{}, questions: map[Name]question{}}
+	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, dropped: set{}, pins: map[*Pin]bool{}, questions: map[Name]question{}}
 }
 
 // A Change is what one command did to the ledger's objects.
@@ -94,6 +94,8 @@ type Change struct {
 	Added, Dropped []Name
 	// Spared are those of the added that this shelf need not have.
 	Spared []Name
+	// Erased were dropped, and are now gone from the bucket.
+	Erased []Name
 	// Floor and Epoch are the ledger's afterwards.
 	Floor, Epoch uint64
 }
@@ -105,11 +107,12 @@ func (v *Inventory) Follow(change Change) {
 	v.follow(change)
 }
 
-// Replace takes in a ledger that was loaded afresh.
+// Replace takes in a ledger that was loaded afresh. Its dropped objects are those that are yet to be erased.
 func (v *Inventory) Replace(all Change) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.follow(Change{Dropped: v.where(state.wanted), Epoch: all.Epoch})
+	v.setNeed(unwanted, v.where(state.wanted))
+	clear(v.dropped)
 	v.follow(all)
 	v.claimed = false
 	v.loads++
@@ -120,13 +123,11 @@ func (v *Inventory) follow(change Change) {
 		v.setStock(absent, slices.Collect(maps.Keys(v.states))...)
 		v.claimed, v.forked = false, false
 	}
-	if change.Floor != v.floor {
-		maps.DeleteFunc(v.justDropped, func(name Name, _ struct{}) bool { return name.Stamp < change.Floor })
-	}
-	for _, name := range change.Dropped {
-		if name.Stamp >= change.Floor && v.states[name].wanted() {
-			v.justDropped.add(name)
+	if v.shelfPerEpoch {
+		for _, name := range change.Dropped {
+			v.dropped.add(name)
 		}
+		v.forget(change.Added, change.Erased)
 	}
 	v.floor, v.epoch = change.Floor, change.Epoch
 	v.setNeed(required, change.Added)
@@ -141,10 +142,30 @@ func (v *Inventory) follow(change Change) {
 	}
 }
 
+func (v *Inventory) forget(lists ...[]Name) {
+	for _, name := range slices.Concat(lists...) {
+		delete(v.dropped, name)
+	}
+}
+
+func (v *Inventory) setErased(names []Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forget(names)
+}
+
+// giveUp lets an object die that the ledger has never named.
+func (v *Inventory) giveUp(name Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.states[name].wanted() {
+		v.dropped.add(name)
+	}
+}
+
 func (v *Inventory) setNeed(to need, names []Name) {
 	for _, name := range names {
 		v.edit(name, func(s *state) { s.need, s.lost = to, false })
-		delete(v.doubted, name)
 	}
 }
 
@@ -337,27 +358,35 @@ func (v *Inventory) setClaimed(epoch uint64, found marks) {
 	defer v.mu.Unlock()
 	if epoch == v.epoch {
 		v.claimed, v.forked, v.kept = true, found.forked, setOf(found.kept)
-		v.doubted = set{}
-		for _, d := range found.doubts {
-			v.doubted.add(d.name)
-		}
 	}
 }
 
-// HasDroppedFrom reports that a bucket has a dropped object with at least that stamp. The floor must pass it while that is still remembered.
+// HasDroppedFrom reports that a bucket has a dropped object with at least that stamp. It dies only once the floor has passed it.
 func (v *Inventory) HasDroppedFrom(stamp uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.shelfPerEpoch && slices.ContainsFunc(v.justDropped.sorted(), func(name Name) bool { return name.Stamp >= stamp })
+	for name := range v.dropped {
+		if name.Stamp >= max(stamp, v.floor) {
+			return true
+		}
+	}
+	return false
 }
 
-// unexplainedAmong returns the listed objects that are too new for the ledger to have dropped, and that neither it nor this coordinator has stored.
-func (v *Inventory) unexplainedAmong(listed []Name) []Name {
+// unknownAmong returns the listed objects that the ledger neither wants nor has dropped. It may yet take those that are recent.
+func (v *Inventory) unknownAmong(listed []Name) (recent, passed []Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.DeleteFunc(listed, func(name Name) bool {
-		return name.Stamp < v.floor || v.justDropped.has(name) || v.states[name] != state{}
-	})
+	for _, name := range listed {
+		switch {
+		case v.states[name].wanted() || v.dropped.has(name):
+		case name.Stamp < v.floor:
+			passed = append(passed, name)
+		case !v.states[name].held(): // or this coordinator has stored it
+			recent = append(recent, name)
+		}
+	}
+	return recent, passed
 }
 
 func (v *Inventory) allWanted() []Name        { return v.all(state.wanted) }
@@ -369,15 +398,18 @@ func (v *Inventory) isMissing(name Name) bool { return v.stateOf(name).missing()
 func (v *Inventory) Dead() []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.shelfPerEpoch && (!v.claimed || v.forked) {
-		return nil
+	switch {
+	case !v.shelfPerEpoch:
+		return slices.DeleteFunc(v.surplus.sorted(), v.mayBeNeeded)
+	case v.claimed && !v.forked:
+		return slices.DeleteFunc(v.dropped.sorted(), v.mayBeNeeded)
 	}
-	return slices.DeleteFunc(v.surplus.sorted(), v.mayBeNeeded)
+	return nil
 }
 
 // mayBeNeeded is for an object that is not wanted now.
 func (v *Inventory) mayBeNeeded(name Name) bool {
-	if v.isPinned(name) || v.kept.has(name) || v.doubted.has(name) {
+	if v.isPinned(name) || v.kept.has(name) {
 		return true
 	}
 	return name.Stamp >= v.floor

@@ -12,6 +12,9 @@
 // object that is below the floor and unwanted, in any state that the ledger has
 // ever had, is unwanted in all later ones. The same bytes may be put again, but
 // under a higher stamp, which is another name.
+//
+// A bucket may also have the objects of a later state, if the coordinators' disks
+// have gone back in time. So from there only what the ledger has named as dropped is deleted.
 package objects
 
 import (

@@ -1,8 +1,10 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -48,7 +50,7 @@ func (b *Bucket) probe(ctx context.Context) error {
 	ctx, stop := context.WithTimeout(ctx, probePatience)
 	defer stop()
 	if _, err := b.Read(ctx, Name{}, Range{}); !errors.Is(err, ErrNotFound) {
-		return err
+		return cmp.Or(err, b.explain(fmt.Errorf("%w: it has sent a file that cannot be there", errNotTheBucket)))
 	}
 	return nil
 }

@@ -18,8 +18,6 @@ type Report struct {
 	Bucket string `json:"bucket,omitempty"`
 	// BucketFolder is the one that this pool uses. Only [Store.Inspect] gives it, once it has listed that folder.
 	BucketFolder string `json:"-"`
-	// Claims says that it leads, and has claimed its folder of the bucket.
-	Claims bool `json:"claims,omitempty"`
 	// Trouble says why its shelf last failed, unless that was for want of room.
 	Trouble string `json:"trouble,omitempty"`
 	// PinnedBelow asks the others to delete no object with a lower stamp, since it is writing a backup.
@@ -34,7 +32,7 @@ func (s *Store) Report() Report {
 		report.Bucket = s.Bucket.location()
 	}
 	if s.inCharge() {
-		report.Counts, report.Claims = s.Inventory.Counts(), s.Bucket != nil && s.Inventory.Claimed()
+		report.Counts = s.Inventory.Counts()
 	}
 	if !s.Group().Leading {
 		report.Lost = 0 // it may lag, and seek what the others have rightly deleted
@@ -102,9 +100,6 @@ func (s *Store) askAll(ctx context.Context) []answer {
 			report, err := s.reportOf(asking, member)
 			report.Name = member.Name
 			answers[i] = answer{report, err}
-			if report.Claims {
-				s.claim.madeElsewhere.Store(true)
-			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if err == nil {

@@ -100,20 +100,34 @@ func each(names []Name, do func(Name)) {
 }
 
 func (s *Store) deleteDead(ctx context.Context) {
-	if s.inCharge() {
-		s.delete(ctx, s.exceptJustReplaced(s.Inventory.Dead()))
+	if !s.inCharge() {
+		return
+	}
+	for dead := range slices.Chunk(s.exceptJustReplaced(s.Inventory.Dead()), roundObjects) {
+		erased := s.delete(ctx, dead)
+		if s.Bucket == nil || len(erased) == 0 {
+			continue
+		}
+		if s.Address == nil || s.Address.NoteErased(ctx, s.Bucket.location(), erased) == nil { // or the next round deletes them again
+			s.Inventory.setErased(erased)
+		}
 	}
 }
 
-func (s *Store) delete(ctx context.Context, dead []Name) {
+func (s *Store) delete(ctx context.Context, dead []Name) (erased []Name) {
+	var mu sync.Mutex
 	each(dead, func(name Name) {
 		if err := s.home.Delete(ctx, name); err == nil {
 			s.noteTrouble(deleting, nil)
 			s.Inventory.SetHeld(false, name)
+			mu.Lock()
+			defer mu.Unlock()
+			erased = append(erased, name)
 		} else if denied(err) {
 			s.noteTrouble(deleting, fmt.Errorf("its key may not delete from the bucket, so deleted jobs' files stay there: %w", err))
 		}
 	})
+	return erased
 }
 
 // A mender fetches what the shelf is missing.

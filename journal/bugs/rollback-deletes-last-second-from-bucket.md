@@ -1,26 +1,15 @@
-# A rollback deletes the last second from the bucket
-
-Part of this bug is open.
+# A rollback deleted the last second from the bucket
 
 **Found by** a reviewer, a model, in reading [an earlier record](rollback-empties-the-bucket.md).
 
 **How it showed.** A pool that was started on earlier copies of its disks deleted a later state's objects, if they were all stored in that state's last second.
 
-**Cause.** The mark that proves a later state followed a put on a timer. And a state that ends before its floor has risen leaves no mark at all.
+**Cause.** The leader deleted every listed object that its ledger did not want, once the floor had passed it. A state that ends before its floor has risen leaves no mark that would stop this.
 
-**Fix.** A put waits for the mark of the present floor. A pool that knows its disks to be copies also leaves `kept-NAME` for each object that is too new to have been dropped, and that it does not know. It never deletes those. Stopping all deletion would have been simpler, but then every move of a busy pool would need `pool new-epoch`.
+**What failed.** Release 0.7.0 spared unknown objects only at the first listing after all coordinators had restarted. Hosts that go back with their memory have not restarted. Doubting every unknown object was tried then too, but the ledger did not remember what it had dropped, so a deleted job's files stayed.
 
-Snapshots of whole hosts do not show as copies, but as a restart of every coordinator. So a leader that has seen no other since it started now keeps such objects too, for 30 days, under the mark `in-doubt-TIME-NAME`. They cannot stay for ever, since a deleted job's files must go.
+**Fix.** The leader deletes only what the ledger has named as dropped. From version 7 of the rules, the store keeps each such name until the leader logs that the object is erased. Any other object gets the mark `in-doubt-TIME-NAME`, and stays for 30 days. It cannot stay for ever, since it may be a part of a deleted job. A pool that knows its disks to be copies still keeps its newest unknown objects for good, under `kept-NAME`.
 
-**Cost.** The first put after the floor has risen takes one more request. After an honest move, the objects of puts that the stop had cut short stay in that epoch's folder. After a restart of all coordinators, they stay for 30 days, even if their job is deleted.
+**Cost.** An object whose put was given up stays for 30 days, even if its job is deleted. A pool with a bucket logs up to four more entries a second while it deletes, and stores about 90 bytes for each object that waits.
 
-**What stays.** Hosts that go back with their memory have not restarted. If the later state's floor never rose, its objects look like those of a keeper whose work was given up, which happens daily. Keeping all of those would leave parts of many deleted jobs in the bucket. Only a write to the bucket between each commit and its answer could tell them apart, and then no status could be read while the bucket is down.
-
-**Tests.** `TestAPutIsConfirmedOnlyOnceItsFloorIsMarked`, `TestARestartedPoolKeepsWhatALaterStateStoredUnderTheSameFloor` and `TestAnUnknownObjectGoesOnceNoLaterStateCanBeMeant`, in `internal/objects`. The second had demanded the deletion after a plain restart. `TestKnownBug_rollback_deletes_last_second_from_bucket` fails on what stays.
-
-**What failed.** Two wider doubts were tried, and neither was kept.
-
-| What the leader doubts at every listing | The known bug's test | Tests of `internal/objects` that then fail |
-|---|---|---|
-| Each unknown object at or above the floor | still fails, since the floor rises before the next listing | 1 |
-| Each unknown object | passes | At least 3. An object that was dropped is no longer deleted, so a deleted job's files can stay for 30 days. |
+**Tests.** `TestAnObjectThatTheLedgerHasNotDroppedStaysUnderOneDoubt` and `TestAnUnknownObjectGoesOnceNoLaterStateCanBeMeant`, in `internal/objects`. `TestADroppedObjectIsRememberedUntilItIsErasedFromTheBucket`, in `internal/pool/ledger`. `TestADeletedJobsFileGoesFromABucketThatWasDownUntilAfterARestart`, in `internal/api`.

@@ -92,7 +92,7 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if _, file, deeper := strings.Cut(rest, "/"); below && deeper {
 				fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", strings.TrimSuffix(key, file))
 			} else if below {
-				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
+				fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", key, len(b.files[key]))
 			}
 		}
 		fmt.Fprint(w, "</ListBucketResult>")

@@ -34,6 +34,9 @@ const (
 	// What commands write, and only the leader's search reads.
 	archiveKind = 'h' // job's serial, part
 
+	// What commands write, and only a start reads: see dropped.go.
+	droppedKind = 'z' // stamp, size, hash
+
 	// Bulk data, which commands write and the ledger never reads. A job's
 	// serial rises with time, so new values land at the end of the store.
 	chunkKind = 'c' // upload, offset

@@ -67,6 +67,8 @@ type Outcome struct {
 	ToCheck []*Job
 	// Objects lists those that the ledger has come to hold, spares nobody any more, or has let go of.
 	Objects []ObjectName
+	// Erased lists those that the leader has deleted from the bucket.
+	Erased []ObjectName
 	// Regrouped says that [jobBook.GroupOf] may have changed for any job.
 	Regrouped bool
 
@@ -202,6 +204,7 @@ func (l *Ledger) apply(index uint64, command *schema.Command, store Writer) Outc
 	l.settleCharges()
 	l.startIndexIfDue()
 	l.reviewChanged()
+	l.noteDropped()
 	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}
@@ -234,7 +237,9 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_EndRights:
 		return l.endRights(op.EndRights)
 	case *schema.Command_NoteBucket:
-		l.pool.Bucket = op.NoteBucket
+		l.noteBucket(op.NoteBucket)
+	case *schema.Command_Erased:
+		l.forgetErased(op.Erased)
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_OldestAgent:

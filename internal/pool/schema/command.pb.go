@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_ChecksOff
 	//	*Command_OldestAgent
 	//	*Command_NoteBucket
+	//	*Command_Erased
 	//	*Command_NoteKeys
 	//	*Command_Carry
 	//	*Command_EndRights
@@ -657,6 +658,15 @@ func (x *Command) GetNoteBucket() string {
 	return ""
 }
 
+func (x *Command) GetErased() *Erased {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Erased); ok {
+			return x.Erased
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoteKeys() string {
 	if x != nil {
 		if x, ok := x.Op.(*Command_NoteKeys); ok {
@@ -937,6 +947,11 @@ type Command_NoteBucket struct {
 	NoteBucket string `protobuf:"bytes,460,opt,name=note_bucket,json=noteBucket,proto3,oneof"`
 }
 
+type Command_Erased struct {
+	// Forgets dropped objects that the leader has deleted from that bucket.
+	Erased *Erased `protobuf:"bytes,820,opt,name=erased,proto3,oneof"`
+}
+
 type Command_NoteKeys struct {
 	// Sets the pool's keys. If it had others, as before a drill, it forgets their gateways.
 	NoteKeys string `protobuf:"bytes,480,opt,name=note_keys,json=noteKeys,proto3,oneof"`
@@ -1065,6 +1080,8 @@ func (*Command_ChecksOff) isCommand_Op() {}
 func (*Command_OldestAgent) isCommand_Op() {}
 
 func (*Command_NoteBucket) isCommand_Op() {}
+
+func (*Command_Erased) isCommand_Op() {}
 
 func (*Command_NoteKeys) isCommand_Op() {}
 
@@ -3578,6 +3595,50 @@ func (x *Dissent) GetSince() uint64 {
 }
 
 // Starts a pool. It does nothing to one that has started.
+type Erased struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erased) Reset() {
+	*x = Erased{}
+	mi := &file_command_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erased) ProtoMessage() {}
+
+func (x *Erased) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erased.ProtoReflect.Descriptor instead.
+func (*Erased) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Erased) GetObjects() []*Object {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Secret   []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -3590,7 +3651,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3663,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3676,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3653,7 +3714,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3726,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3739,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3714,7 +3775,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3787,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3800,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -3776,7 +3837,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3849,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3862,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3822,7 +3883,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xca\x15\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfe\x15\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -3889,7 +3950,8 @@ const file_command_proto_rawDesc = "" +
 	"checks_off\x18\xdd\x01 \x01(\bH\x00R\tchecksOff\x12#\n" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12\"\n" +
 	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
-	"noteBucket\x12\x1e\n" +
+	"noteBucket\x122\n" +
+	"\x06erased\x18\xb4\x06 \x01(\v2\x17.tidepool.schema.ErasedH\x00R\x06erased\x12\x1e\n" +
 	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeys\x121\n" +
 	"\x05carry\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedH\x00R\x05carry\x12:\n" +
 	"\n" +
@@ -4091,7 +4153,9 @@ const file_command_proto_rawDesc = "" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x18\n" +
 	"\abackers\x18\x03 \x03(\rR\abackers\x12\x18\n" +
 	"\avouched\x18\x04 \x03(\bR\avouched\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x04R\x05since\"k\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\";\n" +
+	"\x06Erased\x121\n" +
+	"\aobjects\x18\x01 \x03(\v2\x17.tidepool.schema.ObjectR\aobjects\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -4120,7 +4184,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -4157,29 +4221,30 @@ var file_command_proto_goTypes = []any{
 	(*Checked)(nil),       // 32: tidepool.schema.Checked
 	(*Upheld)(nil),        // 33: tidepool.schema.Upheld
 	(*Dissent)(nil),       // 34: tidepool.schema.Dissent
-	(*Found)(nil),         // 35: tidepool.schema.Found
-	(*Trim)(nil),          // 36: tidepool.schema.Trim
-	(*Rescue)(nil),        // 37: tidepool.schema.Rescue
-	(*Fork)(nil),          // 38: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 39: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 40: tidepool.schema.Blob
-	(*Pack)(nil),          // 41: tidepool.schema.Pack
-	(*Account)(nil),       // 42: tidepool.schema.Account
-	(*Invitation)(nil),    // 43: tidepool.schema.Invitation
-	(*Carried)(nil),       // 44: tidepool.schema.Carried
-	(*Failure)(nil),       // 45: tidepool.schema.Failure
-	(*Object)(nil),        // 46: tidepool.schema.Object
-	(*Subtree)(nil),       // 47: tidepool.schema.Subtree
-	(*Result)(nil),        // 48: tidepool.schema.Result
-	(*Order)(nil),         // 49: tidepool.schema.Order
-	(*Settings)(nil),      // 50: tidepool.schema.Settings
-	(*Set)(nil),           // 51: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 52: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 53: tidepool.schema.CheckKind
+	(*Erased)(nil),        // 35: tidepool.schema.Erased
+	(*Found)(nil),         // 36: tidepool.schema.Found
+	(*Trim)(nil),          // 37: tidepool.schema.Trim
+	(*Rescue)(nil),        // 38: tidepool.schema.Rescue
+	(*Fork)(nil),          // 39: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 40: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 41: tidepool.schema.Blob
+	(*Pack)(nil),          // 42: tidepool.schema.Pack
+	(*Account)(nil),       // 43: tidepool.schema.Account
+	(*Invitation)(nil),    // 44: tidepool.schema.Invitation
+	(*Carried)(nil),       // 45: tidepool.schema.Carried
+	(*Failure)(nil),       // 46: tidepool.schema.Failure
+	(*Object)(nil),        // 47: tidepool.schema.Object
+	(*Subtree)(nil),       // 48: tidepool.schema.Subtree
+	(*Result)(nil),        // 49: tidepool.schema.Result
+	(*Order)(nil),         // 50: tidepool.schema.Order
+	(*Settings)(nil),      // 51: tidepool.schema.Settings
+	(*Set)(nil),           // 52: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 53: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 54: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	38, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	39, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	3,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
 	10, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
 	11, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
@@ -4188,70 +4253,72 @@ var file_command_proto_depIdxs = []int32{
 	30, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	14, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	16, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	39, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	40, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	6,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	7,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
 	8,  // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
 	2,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
 	19, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	40, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	41, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	36, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	37, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	41, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	42, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	37, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	38, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
 	20, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	23, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	24, // 22: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
 	21, // 23: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
 	22, // 24: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
 	25, // 25: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	42, // 26: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	43, // 27: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	43, // 26: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	44, // 27: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
 	26, // 28: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
 	27, // 29: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
 	29, // 30: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
 	28, // 31: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	35, // 32: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	36, // 32: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
 	31, // 33: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
 	32, // 34: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	44, // 35: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	42, // 36: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
-	5,  // 37: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	4,  // 38: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	45, // 39: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	9,  // 40: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	46, // 41: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	46, // 42: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	46, // 43: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	47, // 44: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	12, // 45: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	9,  // 46: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	13, // 47: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	15, // 48: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	47, // 49: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	13, // 50: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	47, // 51: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	48, // 52: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	9,  // 53: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	13, // 54: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	45, // 55: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	49, // 56: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	50, // 57: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	51, // 58: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	24, // 59: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	50, // 60: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	52, // 61: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	53, // 62: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	34, // 63: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	33, // 64: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	5,  // 65: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	42, // 66: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	41, // 67: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	41, // 68: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	35, // 35: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
+	45, // 36: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	43, // 37: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	5,  // 38: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	4,  // 39: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	46, // 40: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	9,  // 41: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	47, // 42: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	47, // 43: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	47, // 44: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	48, // 45: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	12, // 46: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	9,  // 47: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	13, // 48: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	15, // 49: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	48, // 50: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	13, // 51: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	48, // 52: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	49, // 53: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	9,  // 54: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	13, // 55: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	46, // 56: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	50, // 57: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	51, // 58: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	52, // 59: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	24, // 60: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	51, // 61: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	53, // 62: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	54, // 63: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	34, // 64: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	33, // 65: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	5,  // 66: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	47, // 67: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
+	43, // 68: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	42, // 69: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	42, // 70: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4315,6 +4382,7 @@ func file_command_proto_init() {
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 		(*Command_NoteBucket)(nil),
+		(*Command_Erased)(nil),
 		(*Command_NoteKeys)(nil),
 		(*Command_Carry)(nil),
 		(*Command_EndRights)(nil),
@@ -4327,7 +4395,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -300,7 +300,7 @@ type Pool struct {
 	// From version 6 on, the epochs of the other histories that have halted it in this epoch, and in earlier ones.
 	RivalEpochs   []uint64 `protobuf:"varint,181,rep,packed,name=rival_epochs,json=rivalEpochs,proto3" json:"rival_epochs,omitempty"`
 	GivenUpEpochs []uint64 `protobuf:"varint,182,rep,packed,name=given_up_epochs,json=givenUpEpochs,proto3" json:"given_up_epochs,omitempty"`
-	// From version 6 on, its own earlier epochs since it was last restored, and when an operator began this one, in Unix seconds.
+	// From version 6 on, its own earlier epochs since it was last restored, and when an operator began this one, in Unix seconds. Only release 0.7.0 reads that date.
 	FormerEpochs []uint64 `protobuf:"varint,184,rep,packed,name=former_epochs,json=formerEpochs,proto3" json:"former_epochs,omitempty"`
 	EpochTime    int64    `protobuf:"varint,185,opt,name=epoch_time,json=epochTime,proto3" json:"epoch_time,omitempty"`
 	// How many of its signing keys had been retired when this epoch began. Their receipts no longer count.
