@@ -83,6 +83,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
 | | [timeline](timeline.md) | Which history of a pool counts, and who may start another? |
+| | [no-guess-of-history](no-guess-of-history.md) | Why do copies wait for an operator, and two pools that meet both halt? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
 | | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
 | | [parts-of-the-ledger](parts-of-the-ledger.md) | How are the ledger and a leader split by job? |

@@ -7,7 +7,7 @@ from harness.accounts import analyst, operator
 from harness.clock import with_clock_ahead
 from harness.jobs import integer_job
 from harness.machines import agent
-from harness.nodes import THREE, data, new_pool, start
+from harness.nodes import THREE, data, go_on_from_copies, new_pool, start
 from harness.script import CONTROL, POOL, WORK, need, stop, until, verdict
 from harness.status import all_up, complaints
 
@@ -49,6 +49,7 @@ for name in THREE:
     shutil.rmtree(data(name))
     (WORK / f"{name}.snapshot").rename(data(name))
 start(*THREE)
+go_on_from_copies()
 need(all_up(3), "the pool does not start on the snapshots")
 need(not operator.must("pool", "status").get("halted"), "it halted before the analyst called")
 now = analyst.call("status", first)

@@ -1,12 +1,12 @@
 """All coordinators run on earlier copies until a receipt halts the pool. Two of the three newer folders are put back, and all are restarted together.
-The pool should resume with its sealed job. With --control, all three are put back."""
+After `recover`, the pool should resume with its sealed job. With --control, all three are put back."""
 import shutil
 import time
 
 from harness.accounts import analyst
 from harness.jobs import integer_job
 from harness.machines import volunteers
-from harness.nodes import THREE, data, new_pool, start_apart
+from harness.nodes import THREE, data, go_on_from_copies, new_pool, start_apart
 from harness.script import CONTROL, WORK, need, stop, until, verdict
 from harness.status import all_up
 
@@ -25,6 +25,7 @@ for name in THREE:
     data(name).rename(WORK / f"{name}.newer")
     (WORK / f"{name}.copy").rename(data(name))
 start_apart(*THREE)
+go_on_from_copies()
 need(all_up(3), "the copies did not resume")
 need("halted" in str(analyst.call("status", sealed).get("error")), "the receipt did not halt the pool")
 for name in THREE:
@@ -37,10 +38,13 @@ for name in THREE if CONTROL else THREE[:2]:
     data(name).rename(WORK / f"{name}.rolled-back")
     (WORK / f"{name}.newer").rename(data(name))
 start_apart(*THREE)
+if CONTROL:
+    go_on_from_copies()
 if not CONTROL and not until(20, lambda: analyst.call("status", sealed).get("state") == "sealed"):
     print("with c3 on its earlier copy:", analyst.call("status", sealed).get("error"), flush=True)
     stop(*THREE)
     shutil.rmtree(data("c3"))
     start_apart(*THREE)
+    go_on_from_copies()
 resumed = until(30, lambda: analyst.call("status", sealed).get("state") == "sealed")
 verdict(bool(resumed), "the pool resumed with the job" if resumed else f"two of the three newer disks are back, and the pool does not resume, even with c3 emptied: {analyst.call('status', sealed).get('error')!r}")

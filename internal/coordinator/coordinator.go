@@ -86,7 +86,7 @@ func Open(config Config) (*Coordinator, error) {
 		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
 		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
-	config.Replica.Version, config.Replica.Halted, config.Replica.Timeline = schema.Version, c.core.halted.Load, c.core.Timeline
+	config.Replica.Version, config.Replica.Timeline = schema.Version, c.core.Timeline
 	config.Replica.Claim = func() timeline.Claim { return *c.core.claim.Load() }
 	config.Replica.Reached = func() bool { return c.links.count() > 0 && !c.objects.CutOff() }
 	config.Replica.Failing = func() error { return cmp.Or(c.objects.Failing(), c.links.failing()) }

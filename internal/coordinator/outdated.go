@@ -23,7 +23,7 @@ func (c *Core) haltIfOutdated(status replica.Status) {
 		reason := replacedReason + later.Leader + " leads the pool now. " +
 			"An operator must stop these coordinators, and move their data folders away. To keep this pool instead, stop those, and run `tidepool pool new-epoch`"
 		if later.Mutual {
-			reason = replacedReason + "so may be the pool that " + later.Leader + " leads. Both halt, since nothing shows for sure which was chosen last. " +
+			reason = replacedReason + "so may be the pool that " + later.Leader + " leads. Both halt, since no operator has chosen between the two. " +
 				"An operator must stop the coordinators of one, and run `tidepool pool new-epoch` on the other"
 		}
 		c.Propose(&schema.Command{Actor: ledger.PoolActor, ShownEpoch: later.Epoch, Op: &schema.Command_Halt{Halt: reason}}, nil)

@@ -79,7 +79,8 @@ func (p *Pool) startServers(ctx context.Context, plan *node.Plan, isNew bool) er
 	return p.awaitServers(ctx, len(plan.Coordinators)/2)
 }
 
-// doOperatorsSteps founds a new pool, and confirms a restore whose other coordinators are all empty.
+// doOperatorsSteps founds a new pool, and does what `tidepool recover` would without --lost. So it confirms a restore
+// whose other coordinators are all empty, and a copy of the pool's whole folder, but no data folders that have gone back in time.
 // It reports no failure, since a server that still waits says why.
 func (p *Pool) doOperatorsSteps(ctx context.Context, plan *node.Plan) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)

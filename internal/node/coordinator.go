@@ -122,6 +122,7 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, sta
 	nodes.Handle("POST "+timeline.FoundPath, forGateways(c, http.HandlerFunc(starter.found)))
 	nodes.Handle("POST "+holdingPath, pki.Only(pki.Coordinator, peer.Handler(starter.holding)))
 	nodes.Handle("POST "+confirmPath, pki.Only(pki.Coordinator, peer.Handler(starter.confirm)))
+	nodes.Handle("POST "+copiesPath, pki.Only(pki.Coordinator, peer.Handler(starter.goOnFromCopies)))
 	forWitnesses := func(w http.ResponseWriter, r *http.Request) {
 		if pki.PeerOf(r).Role == pki.Keeper {
 			forKeepers(c, witnesses).ServeHTTP(w, r)

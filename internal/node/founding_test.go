@@ -80,11 +80,11 @@ func TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins(t *testing.T) {
 	}
 }
 
-// Any one of the two files and the others' calls is enough.
+// It waits without any sign of the growth. Either file makes `recover` ask the later hosts too.
 func TestACopyFromBeforeThePoolGrewDoesNotLeadAlone(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	for sign, lost := range map[string][]string{"members.toml": {"added.toml"}, "added.toml": {"members.toml"}, "calls": {"added.toml", "members.toml", "tally.v1"}} {
+	for sign, lost := range map[string][]string{"members.toml": {"added.toml"}, "added.toml": {"members.toml"}, "none": {"added.toml", "members.toml", "tally.v1"}} {
 		t.Run(sign, func(t *testing.T) {
 			p := newPool(t, 1, "c1", "g1")
 			p.start("c1", "g1")
@@ -100,15 +100,14 @@ func TestACopyFromBeforeThePoolGrewDoesNotLeadAlone(t *testing.T) {
 			for _, file := range lost {
 				p.check(os.RemoveAll(filepath.Join(p.Folder("c1"), file)))
 			}
-			began := time.Now()
 			p.start("c1")
-			if sign != "calls" {
-				p.says("c1", "they know nothing of c2, c3")
-				if time.Sleep(4 * time.Second); p.isReady("c1") {
-					t.Fatal("it leads alone")
+			if sign != "none" {
+				if err := p.recover("c1"); err == nil || !strings.Contains(err.Error(), "c2 at") || !strings.Contains(err.Error(), "c3 at") {
+					t.Fatalf("recover does not ask for the later hosts: %v", err)
 				}
-			} else if time.Sleep(1500 * time.Millisecond); p.isReady("c1") && time.Since(began) < 2900*time.Millisecond {
-				t.Fatal("it has given the others no time to call")
+			}
+			if time.Sleep(4 * time.Second); p.isReady("c1") {
+				t.Fatal("it leads alone")
 			}
 			p.start("c2", "c3")
 			p.awaitReady("c1", "c2", "c3", "g1")
@@ -376,6 +375,7 @@ func TestAPoolThatGoesOnFromCopiesGivesOutNoIDAgain(t *testing.T) {
 	data, copied := p.config("c1").Data, filepath.Join(p.dir, "copied")
 	p.check(errors.Join(os.CopyFS(copied, os.DirFS(data)), os.RemoveAll(data), os.Rename(copied, data)))
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.eventually("it numbers new workers by their keys", knowsOfLoss)
 }
 
@@ -389,6 +389,7 @@ func TestAMemberWithItsOwnDiskKnowsThatTheRestAreCopies(t *testing.T) {
 		p.check(errors.Join(os.CopyFS(copied, os.DirFS(data)), os.RemoveAll(data), os.Rename(copied, data)))
 	}
 	p.start("c1", "c2", "c3")
+	p.check(p.recover("c2"))
 	p.eventually("it numbers new workers by their keys", func() bool {
 		_, err := p.operator(0).Worker(t.Context(), 1)
 		return strings.Contains(err.Error(), "by its key")

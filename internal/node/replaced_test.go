@@ -72,6 +72,7 @@ func (p *pool) restoreElsewhere(name, backup string) {
 	p.stop(name)
 }
 
+// Nothing shows which of the two was chosen last, so the restore halts too, until the operator has said.
 func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
@@ -88,9 +89,7 @@ func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
 			p.restoreElsewhere("c4", backup)
 			p.start("c1", "g1", "c4")
 			p.awaitHalt("replaced by a restore")
-			if time.Sleep(2 * time.Second); !p.isReady("c4") { // in which it has had an answer
-				t.Error("the stale pool has halted its restore")
-			}
+			p.says("c4", "has halted")
 		})
 	}
 }
@@ -103,13 +102,28 @@ func TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt(t *testing.T) {
 	backup := p.backUp()
 	p.stop("c1", "g1")
 	p.restoreElsewhere("c4", backup)
-	time.Sleep(time.Second) // the dates are in seconds
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 	must(p.operator(0).NewEpoch(t.Context()))
 	p.start("c4")
 	p.says("c4", "has halted")
 	p.awaitHalt("Both halt")
+}
+
+func TestARestoreGoesOnBesideTheEpochThatItHasReplaced(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).NewEpoch(t.Context()))
+	backup := p.backUp()
+	p.stop("c1", "g1")
+	p.restoreElsewhere("c4", backup)
+	p.start("c1", "g1", "c4")
+	p.awaitHalt("replaced by a restore")
+	if time.Sleep(2 * time.Second); !p.isReady("c4") { // in which it has had an answer
+		t.Error("the stale pool has halted its restore")
+	}
 }
 
 func TestARestoreThatWasUndoneOnANewHostHalts(t *testing.T) {
@@ -158,6 +172,7 @@ func TestAPoolThatAReceiptHasHaltedRemembersItsSuccessor(t *testing.T) {
 	p.stop("c1")
 	goBack("c1")
 	p.start("c1")
+	p.goOnFromCopies()
 	p.awaitHalt("rolled back")
 	p.stop("c1", "g1")
 	p.restoreElsewhere("c4", backup)

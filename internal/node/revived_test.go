@@ -162,6 +162,7 @@ func TestALeaderThatHasRestartedGivesAReceiptForItsLastChange(t *testing.T) {
 	p.stop("c1")
 	goBack("c1", "g1")
 	p.start("c1", "g1")
+	p.goOnFromCopies()
 	p.awaitHalt("A gateway or keeper holds its receipt")
 }
 
@@ -209,6 +210,7 @@ func TestAHaltedPoolRepeatsRevocationsBeforeItsNewEpoch(t *testing.T) {
 	p.stop("c1")
 	goBack("c1")
 	p.start("c1")
+	p.goOnFromCopies()
 	p.awaitHalt("rolled back")
 	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); !strings.Contains(log, `revoked account "bob"`) {
 		t.Error(log)
@@ -236,6 +238,7 @@ func TestAGatewayKeepsRevocationsAfterARestoreIsAbandoned(t *testing.T) {
 	goBack("c1")
 	p.forget("g1", "founded.v1")
 	p.start("c1", "g1")
+	p.goOnFromCopies()
 	p.awaitReady("c1", "g1")
 	p.witnessed("g1", func(operator *client.Client) { must(operator.BanKey(ctx, strings.Repeat("cd", 32))) })
 	p.loseAndRestore(backup)
@@ -259,11 +262,14 @@ func TestARevocationInAHaltUndoesNoPardon(t *testing.T) {
 	goForward := p.snapshot("c1")
 	goBack("c1")
 	p.start("c1")
+	p.goOnFromCopies()
 	p.awaitHalt("rolled back")
 	must(p.operator(0).RevokeToken(ctx, "bob"))
 	p.stop("c1")
 	goForward("c1")
-	if p.start("c1"); p.accepts(ended, 0) {
+	p.start("c1")
+	p.goOnFromCopies()
+	if p.accepts(ended, 0) {
 		t.Error("the newer disk revives the token")
 	}
 	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); strings.Count(log, "banned the key") != 1 {

@@ -269,6 +269,7 @@ func TestARestoreDoesNotNameAJobWhoseFilesWereOnlyMoved(t *testing.T) {
 	s := p.takeStock()
 	p.check(os.CopyFS(p.config("c1").Data, os.DirFS(s.folder)))
 	p.start("c1", "g1")
+	p.goOnFromCopies()
 	p.awaitReady("c1", "g1")
 	p.check(p.analyst.Delete(t.Context(), p.ids["trial"]))
 	p.eventually("the trial's own tiles are gone", func() bool { return len(keysWith(bucket, noise(64, 1))) == 0 })

@@ -23,13 +23,14 @@ import (
 // On coordinators, for [Recover].
 const (
 	holdingPath = "/recovery/1/holding"
-	confirmPath = "/recovery/1/confirm"
+	confirmPath = "/recovery/2/confirm"
+	copiesPath  = "/recovery/1/copies"
 )
 
 // callingTime is twice what a running gateway or keeper takes to call a coordinator that has started.
 const callingTime = time.Second
 
-// A starter takes the two requests by which an operator starts a timeline on a coordinator that serves no client yet.
+// A starter takes the requests by which an operator starts a pool on a coordinator that serves no client yet.
 type starter struct {
 	host    *replica.Host
 	callers *callers
@@ -60,7 +61,7 @@ func (s *starter) hasHeardOfPool() bool {
 func (s *starter) awaitsFounding() bool { return s.host.AwaitsFounding() && !s.hasHeardOfPool() }
 
 func (s *starter) holding(r *http.Request, _ struct{}) (recovery.Holding, error) {
-	if s.host.Holding().Staged {
+	if s.host.Holding().WaitsForOperator() {
 		wait.For(r.Context(), callingTime-time.Since(s.began))
 	}
 	return recovery.Holding{Holding: s.host.Holding(), Callers: s.callers.remembered()}, nil
@@ -69,14 +70,29 @@ func (s *starter) holding(r *http.Request, _ struct{}) (recovery.Holding, error)
 // A confirmation names the restore that an operator has seen, and the latest epoch that it must supersede.
 type confirmation struct {
 	Group, After uint64
-	Surveyed     []replica.Seat
+	Surveyed     replica.Surveyed
 }
 
 func (s *starter) confirm(r *http.Request, c confirmation) (done bool, err error) {
 	if s.host.Holding().Group != c.Group {
-		return false, errors.New("its data has changed meanwhile")
+		return false, errDataChanged
 	}
 	var secret [ledger.SecretBytes]byte
 	rand.Read(secret[:])
-	return true, s.host.Confirm(r.Context(), coordinator.ForkEntry(&schema.Fork{After: c.After, RetiredKeys: s.keys.Retired()}, secret, time.Now()), c.Surveyed...)
+	return true, s.host.Confirm(r.Context(), coordinator.ForkEntry(&schema.Fork{After: c.After, RetiredKeys: s.keys.Retired()}, secret, time.Now()), c.Surveyed)
+}
+
+var errDataChanged = errors.New("its data has changed meanwhile")
+
+// A copiesWord names the group whose copies an operator has seen, and the coordinators that go on together.
+type copiesWord struct {
+	Group  uint64
+	Voters []string
+}
+
+func (s *starter) goOnFromCopies(r *http.Request, word copiesWord) (done bool, err error) {
+	if s.host.Holding().Group != word.Group {
+		return false, errDataChanged
+	}
+	return true, s.host.GoOnFromCopies(r.Context(), word.Voters)
 }

@@ -36,6 +36,18 @@ func (p *pool) snapshot(names ...string) (goBack func(names ...string)) {
 	}
 }
 
+// goOnFromCopies is an operator who wrongly says that the copies on which c1 runs are the newest, and gives up whatever is named against them.
+func (p *pool) goOnFromCopies() {
+	p.t.Helper()
+	p.says("c1", "tidepool recover")
+	err := p.recover("c1")
+	if err != nil && strings.Contains(err.Error(), "--lost ") {
+		_, lost, _ := strings.Cut(err.Error(), "--lost ")
+		err = p.recover("c1", strings.Split(lost, ",")...)
+	}
+	p.check(err)
+}
+
 func (p *pool) noteOf(witness string) string {
 	note, _ := os.ReadFile(filepath.Join(p.Folder(witness), "founded.v1"))
 	return string(note)
@@ -87,12 +99,14 @@ func TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation(t *testing.T
 	}
 	goBack(all...)
 	p.start("c1", "c2", "c3", "g1")
+	p.goOnFromCopies()
 	isRefused("was revoked")
 	p.awaitHalt("rolled back")
 
 	p.stop(all...)
 	goForward(all...)
 	p.start(all...)
+	p.goOnFromCopies()
 	isRefused("was revoked")
 	if halted := must(p.operator(0).Pool(t.Context())).Halted; halted != "" {
 		t.Errorf("the newer disks are halted too: %s", halted)
@@ -113,6 +127,7 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	p.stop("c1", "g1")
 	goBack("c1")
 	p.start("c1", "g1")
+	p.goOnFromCopies()
 	p.awaitHalt("rolled back")
 	if _, err := pooltest.Client(t, dismissed).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "was revoked") {
 		t.Fatalf("once its revocation is repeated, the operator gets %v", err)
@@ -120,8 +135,10 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	p.stop("c1", "g1")
 	p.forget("g1", "revoked.v1") // a gateway of an earlier release has only the receipt
 	goBack("c1")
-	for range 2 { // the second leader finds the pool halted already
-		p.start("c1", "g1")
+	for start := range 2 { // the second leader finds the pool halted already
+		if p.start("c1", "g1"); start == 0 {
+			p.goOnFromCopies()
+		}
 		p.awaitHalt("rolled back")
 		if _, err := pooltest.Client(t, dismissed).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "revoked in the writes") {
 			t.Fatalf("the revoked operator gets %v", err)
@@ -168,6 +185,8 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 				p.start("c1", "g1")
 				if when == "before its first start" { // only the operator can found it again
 					p.eventually("it is founded", func() bool { _, err := p.operator(0).Found(t.Context()); return err == nil })
+				} else {
+					p.goOnFromCopies()
 				}
 				p.start(witness)
 				p.awaitHalt("A gateway or keeper holds its receipt")
@@ -202,6 +221,7 @@ func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
 	goForward := p.snapshot("c3")
 	goBack(all...)
 	p.start(all...)
+	p.goOnFromCopies()
 	p.awaitReady(all...)
 	p.witnessed("g1", func(operator *client.Client) {
 		must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))

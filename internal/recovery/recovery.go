@@ -1,14 +1,13 @@
-// Package recovery decides whether a staged restore may become the pool.
+// Package recovery decides whether a staged restore, or copies of the coordinators' data folders, may become the pool.
 //
-// It may if that costs nothing which the operator has not given up. So every coordinator that any
-// node knows of must either answer that it is empty, or be named as lost. The package has no clock
-// and no network: the caller says how to ask, and confirms the restore if [Survey.Check] lets it.
+// They may if that costs nothing which the operator has not given up. So every coordinator that any node
+// knows of must either show that it has nothing newer, or be named as lost. The package has no clock
+// and no network: the caller says how to ask, and passes the operator's word on if [Survey.Check] lets it.
 package recovery
 
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -19,9 +18,7 @@ import (
 )
 
 // ErrNoRestore means that the coordinator runs, and has nothing to confirm.
-var ErrNoRestore = errors.New("holds no restore that waits")
-
-var errEarlierRelease = errors.New("it runs an earlier release: upgrade it")
+var ErrNoRestore = errors.New("does not wait for an operator")
 
 // A Host is a coordinator at one address. Its name is empty if only a gateway or a keeper knows of it.
 type Host struct {
@@ -48,22 +45,23 @@ type Finding struct {
 
 	answer Holding
 	silent bool
-	// earlier says that it runs an earlier release. That would join the restored pool, and could lead it into an epoch that no node takes.
-	earlier bool
 }
 
 // A Survey is all that the pool's nodes know.
 type Survey struct {
-	// Findings start with the coordinator that has the restore.
+	// Findings start with the coordinator on whose host the operator is.
 	Findings []Finding
-	// Group is the restore's, and Epoch the latest that any node has been in.
+	// Group is that coordinator's, and Epoch the latest that any node has been in.
 	Group, Epoch uint64
+	// Staged says that it holds a restore, which must be confirmed.
+	Staged bool
 
 	lost    []string
 	callers []string
+	epochs  []uint64
 }
 
-// Take asks the coordinator with the restore, and then all that any answer tells of. lost has names or addresses.
+// Take asks the coordinator with the restore or a copy, and then all that any answer tells of. lost has names or addresses.
 // What a gateway or a keeper among those tells is ignored, since it may be a thief's. ask is called concurrently.
 func Take(own Host, lost []string, ask func(Host) (Holding, error)) Survey {
 	s := Survey{lost: lost}
@@ -74,19 +72,20 @@ func Take(own Host, lost []string, ask func(Host) (Holding, error)) Survey {
 			asking.Go(func() { findings[i] = s.find(host, ask) })
 		}
 		asking.Wait()
-		if s.Findings = append(s.Findings, findings...); !s.Findings[0].answer.Staged {
+		if s.Findings = append(s.Findings, findings...); !s.Findings[0].answer.WaitsForOperator() {
 			break
 		}
 	}
-	s.Group = s.Findings[0].answer.Group
+	s.Group, s.Staged = s.Findings[0].answer.Group, s.Findings[0].answer.Staged
 	for _, f := range s.Findings {
-		s.Epoch = max(s.Epoch, f.answer.Epoch)
+		s.epochs = append(s.epochs, f.answer.Epoch)
 		for name, memory := range f.answer.Callers {
 			if s.callers = append(s.callers, name); !slices.Contains(lost, name) {
-				s.Epoch = max(s.Epoch, memory.Epoch)
+				s.epochs = append(s.epochs, memory.Epoch)
 			}
 		}
 	}
+	s.Epoch = slices.Max(s.epochs)
 	return s
 }
 
@@ -95,7 +94,6 @@ func (s Survey) find(host Host, ask func(Host) (Holding, error)) Finding {
 	answer, err := ask(host)
 	if err != nil {
 		f.silent, f.Holds = true, fmt.Sprintf("does not answer (%v)", cause(err))
-		f.earlier = errors.Is(cause(err), errEarlierRelease)
 		f.Lost = f.Lost || len(s.Findings) > 0 && s.Findings[0].replaces(host)
 		return f
 	}
@@ -111,9 +109,6 @@ func (f Finding) replaces(host Host) bool {
 func (h Host) goesBy(word string) bool { return word == h.Address || word == h.Name && word != "" }
 
 func cause(err error) error {
-	if refusal, ok := errors.AsType[peer.Refusal](err); ok && refusal.Status == http.StatusNotFound {
-		return errEarlierRelease
-	}
 	if wrapped, ok := errors.AsType[*url.Error](err); ok {
 		return wrapped.Err
 	}
@@ -128,6 +123,10 @@ func describe(h replica.Holding) string {
 		return "leads a pool that is at work"
 	case h.Staged:
 		return fmt.Sprintf("holds a restore, with %d log entries", h.Applied)
+	case h.WentBack:
+		return fmt.Sprintf("holds a copy with %d log entries, and has had later ones", h.Applied)
+	case h.Standing == replica.Copied:
+		return fmt.Sprintf("holds a copy of a pool's data, with %d log entries", h.Applied)
 	case h.Standing == replica.Unfit:
 		return "holds a pool's data that is damaged or old"
 	}
@@ -138,7 +137,7 @@ func describe(h replica.Holding) string {
 func (s Survey) unasked() (hosts []Host) {
 	var bare []Host
 	for _, f := range s.Findings {
-		for _, list := range append(slices.Clip(f.answer.Former), f.answer.Members) {
+		for _, list := range append(slices.Clip(f.answer.Former), f.answer.Members, f.answer.Voters) {
 			for name, address := range list {
 				hosts = append(hosts, Host{name, address})
 			}
@@ -161,12 +160,40 @@ func (s Survey) unasked() (hosts []Host) {
 	return slices.Compact(hosts)
 }
 
-// Seats returns the names and addresses of all that were asked.
-func (s Survey) Seats() (seats []replica.Seat) {
+// Surveyed returns what a restore replaces.
+func (s Survey) Surveyed() replica.Surveyed {
+	surveyed := replica.Surveyed{Epochs: slices.DeleteFunc(slices.Clone(s.epochs), func(epoch uint64) bool { return epoch == 0 })}
 	for _, f := range s.Findings {
-		seats = append(seats, replica.Seat{Name: f.Name, Address: f.Address})
+		surveyed.Addresses = append(surveyed.Addresses, f.Address)
 	}
-	return seats
+	return surveyed
+}
+
+// Voters returns the coordinators that have a sound disk of the group, or a copy of one, and so go on together.
+func (s Survey) Voters() (voters []Finding) {
+	return slices.DeleteFunc(slices.Clone(s.Findings), func(f Finding) bool { return !s.goesOn(f) })
+}
+
+func (s Survey) goesOn(f Finding) bool {
+	sound := f.answer.Standing == replica.Fit || f.IsCopy()
+	return sound && f.answer.Votes && f.answer.Group == s.Group && s.Findings[0].answer.Voters[f.Name] == f.Address
+}
+
+// IsCopy reports that the coordinator waits for [replica.Node.GoOnFromCopies].
+func (f Finding) IsCopy() bool { return f.answer.Standing == replica.Copied }
+
+// mayHaveMore reports that going on could lose writes which the coordinator holds, or has held.
+func (s Survey) mayHaveMore(f Finding) bool {
+	switch _, hadVote := s.Findings[0].answer.Voters[f.Name]; {
+	case f.silent:
+		return true
+	case s.Staged: // the restore has answered for the disks that were emptied
+		return f.answer.Standing != replica.Blank && f.answer.Group != s.Group
+	case s.goesOn(f):
+		return f.answer.WentBack
+	default:
+		return hadVote || f.answer.Standing != replica.Blank
+	}
 }
 
 // AwaitsAnswer reports whether a coordinator is silent, and may just be starting.
@@ -174,14 +201,17 @@ func (s Survey) AwaitsAnswer() bool {
 	return s.Findings[0].silent || slices.ContainsFunc(s.Findings, func(f Finding) bool { return f.silent && !f.Lost })
 }
 
-// Check says why the restore may not be confirmed, if so.
+// Check says why the restore or the copies may not become the pool, if so.
 func (s Survey) Check() error {
-	own := s.Findings[0]
+	own, voters := s.Findings[0], s.Voters()
+	areMost := func(some []Finding) bool { return 2*len(some) > len(own.answer.Voters) }
 	switch {
 	case own.silent:
 		return fmt.Errorf("%s %s: start it first", own.Name, own.Holds)
-	case !own.answer.Staged:
-		return fmt.Errorf("%s %w, but %s", own.Name, ErrNoRestore, own.Holds)
+	case !own.answer.WaitsForOperator():
+		return fmt.Errorf("%s %w: it %s. Run this on a host that has a restore or a copy", own.Name, ErrNoRestore, own.Holds)
+	case !s.Staged && areMost(slices.DeleteFunc(slices.Clone(voters), Finding.IsCopy)):
+		return fmt.Errorf("%s %w: most coordinators have their own disks, and it catches up from them", own.Name, ErrNoRestore)
 	}
 	for _, word := range s.lost {
 		if !slices.Contains(s.callers, word) && !slices.ContainsFunc(s.Findings, func(f Finding) bool { return f.goesBy(word) }) {
@@ -189,22 +219,24 @@ func (s Survey) Check() error {
 		}
 	}
 	var obstacles, words []string
-	for _, f := range s.Findings[1:] {
+	for _, f := range s.Findings {
 		switch {
 		case f.answer.Serving:
 			return fmt.Errorf("%s %s. If that is the pool, move the data folder of %s away, so that it rejoins. Otherwise stop it first", f.Host, f.Holds, own.Name)
-		case f.earlier:
-			return fmt.Errorf("%s runs an earlier release, which cannot take part in a restore: upgrade it, and start it again", f.Host)
-		case f.Lost || !f.silent && (f.answer.Standing == replica.Blank || f.answer.Group == s.Group):
-		default:
+		case s.mayHaveMore(f) && !f.Lost:
 			obstacles, words = append(obstacles, fmt.Sprint(f.Host, " ", f.Holds)), append(words, s.wordFor(f.Host))
 		}
 	}
-	if len(obstacles) == 0 {
-		return nil
+	giveUp := "To give up whatever they hold, add --lost " + strings.Join(slices.Concat(s.lost, words), ",")
+	switch found := strings.Join(obstacles, "; "); {
+	case s.Staged && found != "":
+		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
+	case found != "":
+		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
+	case !s.Staged && !areMost(voters):
+		return errors.New("too few coordinators have sound data folders to go on: start more of them, or restore the pool from the newest folder")
 	}
-	return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. "+
-		"To give up whatever they hold, add --lost %s", strings.Join(obstacles, "; "), strings.Join(slices.Concat(s.lost, words), ","))
+	return nil
 }
 
 // wordFor returns the host's name, unless it has none, or has had it at another address too.

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -101,15 +100,62 @@ func TestTheSurveyHasTheLatestEpochOfAnyNodeThatIsNotGivenUp(t *testing.T) {
 	}
 }
 
-func TestACoordinatorOfAnEarlierReleaseCannotBeGivenUpWhileItRuns(t *testing.T) {
-	w := restoreBesideEmptyDisks()
-	survey := Take(Host{"c1", "a:1"}, []string{"c2"}, func(host Host) (Holding, error) {
-		if host.Name == "c2" {
-			return Holding{}, peer.Refusal{Status: http.StatusNotFound}
+func movedPool() world {
+	members := map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1"}
+	copied := Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Members: members, Voters: members}}
+	return world{"a:1": copied, "b:1": copied, "c:1": copied}
+}
+
+func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
+	formerly := func(name, address string) func(*Holding) {
+		return func(h *Holding) { h.Former = []map[string]string{{name: address}} }
+	}
+	for name, c := range map[string]struct {
+		change func(world)
+		lost   string
+		voters int
+	}{
+		"silent":                    {func(w world) { delete(w, "b:1") }, "c2", 2},
+		"empty":                     {func(w world) { w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank}} }, "c2", 2},
+		"damaged":                   {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
+		"a learner":                 {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
+		"other data":                {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
+		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack = true }) }, "c1", 3},
+		"a later host that is down": {func(w world) { w.change("c:1", formerly("c4", "d:1")) }, "c4", 3},
+		"a later host that is up": {func(w world) {
+			w.change("c:1", formerly("c4", "d:1"))
+			w["d:1"] = w["b:1"]
+		}, "c4", 3},
+		"the original of a copy": {func(w world) {
+			w.change("a:1", formerly("c2", "old:1"))
+			w["old:1"] = w["b:1"]
+		}, "old:1", 3},
+	} {
+		w := movedPool()
+		if err := w.survey().Check(); err != nil {
+			t.Fatal(err)
 		}
-		return w[host.Address], nil
-	})
-	if err := survey.Check(); err == nil || !strings.Contains(err.Error(), "c2 at b:1 runs an earlier release") {
-		t.Error(err)
+		c.change(w)
+		if err := w.survey().Check(); err == nil || !strings.HasSuffix(err.Error(), "--lost "+c.lost) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if s := w.survey(c.lost); s.Check() != nil || len(s.Voters()) != c.voters {
+			t.Errorf("%s, once that is given up: %d go on: %v", name, len(s.Voters()), s.Check())
+		}
+	}
+}
+
+func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
+	w := movedPool()
+	for _, address := range []string{"b:1", "c:1"} {
+		w.change(address, func(h *Holding) { h.Standing = replica.Fit })
+	}
+	if err := w.survey().Check(); !errors.Is(err, ErrNoRestore) {
+		t.Errorf("beside most of the pool's own disks: %v", err)
+	}
+	delete(w, "b:1")
+	delete(w, "c:1")
+	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "too few") {
+		t.Errorf("alone: %v", err)
 	}
 }

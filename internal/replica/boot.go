@@ -69,10 +69,10 @@ func (n *Node) bootLog() (found wal.Found, damage, err error) {
 		return found, fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
 	}
 
-	behind := n.checkTally()
+	n.wentBack = n.isBehindTally()
 	if n.state.Group == 0 && (n.state.ID == 0 || found.Copied) {
 		n.state.ID = n.newID() // the original of a blank copy may have voted since
-	} else if found.Copied || behind {
+	} else if found.Copied || n.wentBack {
 		n.state.Doubt = max(n.state.Doubt, doubtCopied)
 	}
 	n.state.Boots++
@@ -82,9 +82,6 @@ func (n *Node) bootLog() (found wal.Found, damage, err error) {
 		return found, nil, err
 	}
 	n.keepTally(n.state)
-	if n.returned { // so that the next boot knows it too
-		n.writeTally(leftAt, tallyOf(n.state))
-	}
 	return found, nil, nil
 }
 

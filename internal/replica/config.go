@@ -25,7 +25,7 @@ type Config struct {
 	Peers map[string]string
 	// Others are coordinators that may have joined since. They are asked too, unless their address is empty, and no group is founded unless they are up and empty.
 	Others map[string]string
-	// Noted is what OnNote last got. A copy of the folder that lacks one of its members is not taken as moved.
+	// Noted is what OnNote last got.
 	Noted Note
 	// Founded, if not empty, says how the coordinator knows that its group exists. It then founds none.
 	Founded string
@@ -48,11 +48,9 @@ type Config struct {
 	Reached func() bool
 	// Failing, if set, says why the machine's work outside the log keeps failing, if it does. It must not block.
 	Failing func() error
-	// Halted, if set, reports whether the machine has stopped confirming work, since it has lost writes. It must not block.
-	Halted func() bool
 	// Timeline, if set, returns the machine's. It must not block.
 	Timeline func() timeline.Timeline
-	// Claim, if set, returns the machine's, which lacks the restores. It must not block.
+	// Claim, if set, returns the machine's, which lacks what restores have given up. It must not block.
 	Claim func() timeline.Claim
 	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
 	Replaces bool
@@ -113,8 +111,6 @@ const (
 	quorumTicks = 3 * second / 5
 	// A starting member waits this long for every peer before a majority will do.
 	graceTicks = second / 2
-	// A copy that knows no peer waits this long for a call from one, whose last try may have to time out first.
-	callTicks = 3 * second
 	// A peer that has been silent this long counts as absent.
 	absentTicks = 2 * second
 	// A leader that hands over waits this long for its proposals to finish.

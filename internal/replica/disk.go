@@ -99,9 +99,6 @@ func (n *Node) workDisk() {
 	n.writeDue = n.now + slowWriteTicks + int64(merged.bytes()/slowBytesPerTick)
 	n.mu.Unlock()
 
-	if merged.sync {
-		n.writeTally(writingAt, merged.state.Writes)
-	}
 	err, synced := n.persist(merged, encoded), merged.sync || merged.reset != nil
 	if err != nil {
 		merged.store.release()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
@@ -201,8 +202,22 @@ func (g *group) start(members ...*member) {
 func (g *group) confirm(m *member) {
 	g.t.Helper()
 	const number = 1001
-	must(g.t, m.host().Confirm(g.t.Context(), numbered(number, 16)))
+	g.goOnFromCopies(m)
+	must(g.t, m.host().Confirm(g.t.Context(), numbered(number, 16), Surveyed{}))
 	g.acknowledged[number] = 16
+}
+
+// goOnFromCopies gives an operator's word to some members at once.
+func (g *group) goOnFromCopies(members ...*member) {
+	var names []string
+	for _, m := range members {
+		names = append(names, m.cfg.Name)
+	}
+	var words errgroup.Group
+	for _, m := range members {
+		words.Go(func() error { return m.host().GoOnFromCopies(g.t.Context(), names) })
+	}
+	must(g.t, words.Wait())
 }
 
 func (g *group) stop(members ...*member) {

@@ -92,7 +92,7 @@ func reignAt(reigns []Reign, index uint64) (at int) {
 func (n *Node) readHistory() error {
 	at, err := atCommit(n.applied, n.log, n.state)
 	n.bootHistory = at.history()
-	if n.state.Doubt == doubtCopied { // its roster decides whether the pool counts as moved
+	if n.state.Doubt == doubtCopied { // its roster says whom an operator must answer for
 		n.learnRoster(at.Roster)
 	}
 	return err

@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
@@ -88,6 +85,7 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 	}
 	for range 2 { // so that they pass the newer disks' marks
 		g.start(g.members...)
+		g.goOnFromCopies(g.members...)
 		g.write(20, 100)
 		g.stop(g.members...)
 	}
@@ -108,6 +106,7 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 	}
 	g.stop(g.members...)
 	g.start(g.members...)
+	g.goOnFromCopies(g.members...)
 	g.acknowledged = confirmed
 	g.converge()
 }
@@ -154,147 +153,4 @@ func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
 			t.Fatalf("%v and %v have forked, and compare as %d and %d", a, b, order, b.compare(a.since(b)))
 		}
 	}
-}
-
-// runAndCopy has the whole group run for a while, and then copies each folder.
-func (g *group) runAndCopy(t *testing.T) (putBack []func()) {
-	return g.runAndKeep(3, func(m *member) func() { return copyOf(t, m) })
-}
-
-func (g *group) runAndKeep(writes int, keep func(*member) func()) (putBack []func()) {
-	g.start(g.members...)
-	g.write(writes, 100)
-	g.converge()
-	for _, m := range g.members {
-		g.eventually("it has tallied any halt", func() (halted bool) {
-			m.host().node.readTally(haltedAt, &halted)
-			return halted == (m.cfg.Halted != nil)
-		})
-	}
-	g.stop(g.members...)
-	for _, m := range g.members {
-		putBack = append(putBack, keep(m))
-	}
-	return putBack
-}
-
-// An undoableTally remembers its bytes from just before its count of writes last changed.
-type undoableTally struct {
-	TallyFile
-	before []byte
-}
-
-func (u *undoableTally) WriteAt(data []byte, offset int64) (int, error) {
-	const counts = 5 * 8 // up to and with Writes
-	was := make([]byte, leftAt)
-	if _, _ = u.ReadAt(was, latestAt); offset == latestAt && !bytes.Equal(was[:counts], data[:counts]) {
-		u.before = was
-	}
-	return u.TallyFile.WriteAt(data, offset)
-}
-
-func forgetLastTallies(t *testing.T, g *group) {
-	for _, m := range g.members {
-		u := m.cfg.Tally.(*undoableTally)
-		_, err := u.TallyFile.WriteAt(u.before, latestAt)
-		must(t, err)
-	}
-}
-
-func tallyOneMoreWrite(_ *testing.T, g *group) {
-	for _, m := range g.members {
-		var latest tally
-		stopped := &Node{cfg: m.cfg}
-		stopped.readTally(latestAt, &latest)
-		latest.Writes++
-		stopped.writeTally(latestAt, latest)
-	}
-}
-
-// All go back to copies. Then two of the three later folders are put back, and the third is emptied.
-func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	for _, c := range []struct {
-		name          string
-		halted, whole bool
-		// after changes what happened once the later folders had been copied.
-		after func(*testing.T, *group)
-	}{
-		{"resume", true, true, nil},
-		{"they were killed in a sync", true, true, forgetLastTallies},
-		{"the copies went on", false, true, nil},
-		{"they are not the last", true, false, func(t *testing.T, g *group) { g.runAndCopy(t) }},
-		{"they lack one write", true, false, tallyOneMoreWrite},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			g := newGroup(t, 3, nil)
-			g.openTallies()
-			for _, m := range g.members {
-				m.cfg.Tally = &undoableTally{TallyFile: m.cfg.Tally}
-			}
-			run := func() []func() { return g.runAndCopy(t) }
-			earlier, atFirst := run(), maps.Clone(g.acknowledged)
-			newer, confirmed := run(), maps.Clone(g.acknowledged)
-			if c.after != nil {
-				c.after(t, g)
-			}
-			for i, m := range g.members {
-				if earlier[i](); c.halted {
-					m.cfg.Halted = func() bool { return true }
-				}
-			}
-			g.acknowledged = atFirst
-			run()
-
-			newer[0]()
-			newer[1]()
-			must(t, os.RemoveAll(g.members[2].cfg.Dir))
-			for _, m := range g.members {
-				m.cfg.Halted = nil
-			}
-			g.start(g.members[0]) // a start too soon does no harm
-			g.stop(g.members[0])
-			g.start(g.members...)
-			if g.acknowledged = confirmed; c.halted && c.whole {
-				g.converge()
-				return
-			}
-			g.says(g.members[0], "restore the pool from the newest data folder")
-			if time.Sleep(time.Second); g.leaderNow() != nil {
-				t.Error("they go on without a confirmed write")
-			}
-		})
-	}
-}
-
-// A's later disk passes for sound, and runs alone for a while. B's does not, since its copy was started once more.
-func TestANewerDiskThatRunsAloneStillCountsAsReturned(t *testing.T) {
-	t.Parallel()
-	g := newCrashableGroup(t)
-	a, b, c := g.members[0], g.members[1], g.members[2]
-	g.openTallies()
-	earlier, atFirst := g.runAndKeep(3, snapshotOf), maps.Clone(g.acknowledged)
-	newer, confirmed := g.runAndKeep(100, snapshotOf), maps.Clone(g.acknowledged)
-	for i, m := range g.members {
-		earlier[i]()
-		m.cfg.Halted = func() bool { return true }
-	}
-	g.acknowledged = atFirst
-	g.runAndKeep(3, snapshotOf)
-	g.start(b)
-	g.stop(b)
-
-	newer[0]()
-	newer[1]()
-	c.cfg.FS = vfs.NewCrashableMem()
-	for _, m := range g.members {
-		m.cfg.Halted = nil
-	}
-	g.start(a)
-	time.Sleep(time.Second)
-	g.stop(a)
-	g.start(g.members...)
-	g.acknowledged = confirmed
-	g.converge()
 }

@@ -29,21 +29,6 @@ func TestKnownBug_rollback_undoes_revocation(t *testing.T) {
 	}
 }
 
-// The settings' folder has gone back too, and the later coordinators are down: nothing tells this from a pool of one that was moved.
-func TestKnownBug_copy_from_before_growth_leads_alone(t *testing.T) {
-	g := startGroup(t, 1)
-	first := g.members[0]
-	g.stop(first)
-	putBack := copyOf(t, first)
-	g.start(first)
-	g.growToThreeAndStop()
-	putBack()
-	g.start(first)
-	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
-		t.Error("it leads alone, without the writes of the grown pool")
-	}
-}
-
 func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
 	g := startGroup(t, 3)
 	g.write(20, 1000)
@@ -58,25 +43,5 @@ func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
 	g.start(damaged, sound)
 	if time.Sleep(8 * time.Second); g.leaderNow() == nil {
 		t.Errorf("two of three are up, and one has every entry, but they elect nobody: %s", damaged.host().Status().Why)
-	}
-}
-
-// Their settings are new, so nothing tells them of the two that joined later, which are down.
-func TestKnownBug_old_copies_resume_without_later_hosts(t *testing.T) {
-	g := startGroup(t, 3)
-	first := slices.Clone(g.members)
-	g.stop(first...)
-	var putBacks []func()
-	for _, m := range first {
-		putBacks = append(putBacks, copyOf(t, m))
-	}
-	g.start(first...)
-	g.growToThreeAndStop() // which adds two
-	for _, putBack := range putBacks {
-		putBack()
-	}
-	g.start(first...)
-	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
-		t.Error("they go on without the later coordinators and their writes")
 	}
 }

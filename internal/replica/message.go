@@ -87,8 +87,6 @@ type Hello struct {
 	// WasFar says that the sender has lately given way for its distance. FromCopies is as in [Status].
 	WasFar     bool `json:"was_far,omitempty"`
 	FromCopies bool `json:"from_copies,omitempty"`
-	// Returned says that the sender's folder is back whole, after a copy had taken its place until a halt.
-	Returned bool `json:"returned,omitempty"`
 	// Witness says that the sender has applied entries that a later leader lacked.
 	Witness bool `json:"witness,omitempty"`
 }

@@ -69,8 +69,7 @@ type Node struct {
 	vetted         bool   // peers have had their chance to find it old
 	moving         bool   // it is being prepared for a group, so recovery waits
 	fromCopies     bool   // as in [Status]
-	returned       bool   // as in checkTally
-	talliedHalt    bool
+	wentBack       bool   // as in [Holding]
 	damaged        damageFound
 	openStores     map[uint64]bool
 	fingerprints   []Fingerprint // the machine's latest, oldest first
@@ -167,7 +166,6 @@ func (n *Node) Tick() {
 		if n.raft == nil {
 			return
 		}
-		n.tallyHalt()
 		n.tickStore()
 		n.tickLag()
 		if n.leads() {

@@ -110,7 +110,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	m.Hello.History = n.history().since(p.hello.History)
-	m.Hello.FromCopies, m.Hello.Returned = n.fromCopies, n.returned
+	m.Hello.FromCopies = n.fromCopies
 	m.Hello.Damage, m.Hello.Claim = n.damage(), n.claim()
 	n.describeLinks(m.Hello, p)
 	if seen := n.markOf(p.stamp.ID); seen != nil {

@@ -3,8 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // Raft is safe only while every member remembers what it promised. So a disk
@@ -79,8 +77,7 @@ func (n *Node) recover() {
 			n.foundOld(p.name)
 		}
 	}
-	standing := n.standing()
-	if standing == Fit {
+	if n.standing() == Fit {
 		n.checkStillMember()
 		n.vet()
 		return
@@ -91,15 +88,7 @@ func (n *Node) recover() {
 			return
 		}
 	}
-	switch {
-	case standing == Copied && n.movedTogether():
-		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
-		n.moving, n.fromCopies = true, true
-		n.state.Doubt = noDoubt
-		n.addWrite(write{sync: true, then: n.resume})
-	default:
-		n.retakeVote()
-	}
+	n.retakeVote()
 }
 
 func (n *Node) checkStillMember() {
@@ -144,49 +133,7 @@ func (n *Node) absentVoters() (names []string) {
 	return names
 }
 
-// movedTogether tells a pool whose folders were moved from one that was partly
-// restored: every voter is here, none is known to be old, and too many are
-// copies for the rest ever to elect a leader. An empty disk may have been the only current one, unless most of the others have returned.
-func (n *Node) movedTogether() bool {
-	mostReturned := n.newest.majority(n.hasReturned)
-	for _, s := range n.newest.Seats {
-		p := n.peerNamed(s.Name)
-		emptied := mostReturned && n.present(p) && p.hello.Standing == Blank
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !emptied {
-			return false
-		}
-	}
-	if len(n.laterMembers()) > 0 || n.alone() && n.now < callTicks {
-		return false
-	}
-	return n.newest.holds(n.state.ID) && !n.newest.majority(n.isFit)
-}
-
-func (n *Node) hasReturned(s Seat) bool {
-	if s.Name == n.cfg.Name {
-		return n.returned && s.Voter == n.state.ID
-	}
-	p := n.peerNamed(s.Name)
-	return n.present(p) && p.hello.Returned && s.Voter == p.stamp.ID
-}
-
 func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
-
-// laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
-// the members, a copy goes by who was planned after it, and is not known to have retired.
-func (n *Node) laterMembers() []string {
-	if n.newest.Restored {
-		return nil // an operator must answer for them
-	}
-	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
-	if len(names) == 0 {
-		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
-			_, earlier := n.cfg.Peers[name]
-			return earlier || slices.Contains(n.newest.Retired, name) || n.present(n.peerNamed(name))
-		})
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
-}
 
 // enter starts afresh in a group whose roster holds id, or blank if the group is 0.
 func (n *Node) enter(group uint64, roster Roster, id uint64) {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -51,22 +50,6 @@ func TestHardOrder(t *testing.T) {
 	}
 }
 
-func TestMovedPoolResumes(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	for _, size := range []int{1, 3} {
-		t.Run(strings.Repeat("c", size), func(t *testing.T) {
-			g := startGroup(t, size)
-			g.stop(g.members...)
-			for _, m := range g.members {
-				copyOf(t, m)()
-			}
-			g.start(g.members...)
-			g.converge()
-		})
-	}
-}
-
 func TestOldMajorityWaits(t *testing.T) {
 	g := startGroup(t, 3)
 	g.stop(g.members...)
@@ -95,7 +78,7 @@ func TestTwoOldCopiesWaitWhenTheThirdDiskIsLost(t *testing.T) {
 	must(t, os.RemoveAll(g.members[2].cfg.Dir))
 	g.start(g.members...)
 	g.eventually("they wait or lead", func() bool {
-		return g.leaderNow() != nil || strings.Contains(g.members[0].host().Status().Why, "restore the pool from the newest data folder")
+		return g.leaderNow() != nil || strings.Contains(g.members[0].host().Status().Why, "c3 is empty")
 	})
 	if time.Sleep(time.Second); g.leaderNow() != nil {
 		t.Error("they go on without a confirmed write")
@@ -327,45 +310,6 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 	g.converge()
 }
 
-// holdFlushes makes it seem that each member's store is busy with a flush that never ends.
-func (g *group) holdFlushes(members ...*member) {
-	for _, m := range members {
-		g.eventually("its last flush has ended", func() (ended bool) {
-			n := m.host().node
-			n.do(func() { ended, n.flushing = !n.flushing, true })
-			return ended
-		})
-	}
-}
-
-func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	for size, noted := range map[int]map[string]string{1: {"c1": "its address"}, 3: nil} {
-		t.Run(strings.Repeat("c", size), func(t *testing.T) {
-			g := startGroup(t, size)
-			retired := map[string]string{}
-			for i := range 3 {
-				if i == 2 { // so that only the logs have the last retirement
-					g.holdFlushes(g.members[:size]...)
-				}
-				m := g.newMember()
-				retired[m.cfg.Name] = m.cfg.Address
-				must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), m.cfg.Name, m.cfg.Address) }))
-				must(t, g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), m.cfg.Name) }))
-			}
-			g.converge()
-			g.stop(g.members[:size]...)
-			for _, m := range g.members[:size] {
-				m.cfg.Others, m.cfg.Noted.Members = retired, noted
-				copyOf(t, m)()
-			}
-			g.start(g.members[:size]...)
-			g.converge()
-		})
-	}
-}
-
 func TestAVoterTakesItsNameBackFromALearner(t *testing.T) {
 	tier.Long(t)
 	g := startGroup(t, 3)
@@ -393,26 +337,4 @@ func TestAnEmptyMemberOnANewHostFindsALeaderThatItsSettingsMisplace(t *testing.T
 	heir.cfg.Peers = map[string]string{leader.cfg.Name: "127.0.0.1:1", follower.cfg.Name: follower.cfg.Address}
 	g.start(heir)
 	g.converge()
-}
-
-// Their settings are new, so only the plan tells them of the two that joined later, which are down.
-func TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater(t *testing.T) {
-	g := startGroup(t, 3)
-	first := slices.Clone(g.members)
-	g.stop(first...)
-	var putBacks []func()
-	for _, m := range first {
-		putBacks = append(putBacks, copyOf(t, m))
-	}
-	g.start(first...)
-	g.growToThreeAndStop() // which adds two
-	for i, m := range first {
-		putBacks[i]()
-		m.cfg.Others = map[string]string{"c4": g.members[3].cfg.Address, "c5": g.members[4].cfg.Address}
-	}
-	g.start(first...)
-	if time.Sleep(2 * time.Second); g.leaderNow() != nil {
-		t.Fatal("they go on without the later coordinators and their writes")
-	}
-	g.says(first[0], "know nothing of c4, c5")
 }

@@ -42,7 +42,7 @@ func (n *Node) claim() *timeline.Claim {
 		return nil
 	}
 	claim := n.cfg.Claim()
-	claim.Restores = n.newest.Restores
+	claim.GivenUp = union(claim.GivenUp, n.newest.ReplacedEpochs...)
 	return &claim
 }
 
@@ -57,13 +57,7 @@ type otherPool struct {
 
 func (n *Node) hearOfOtherPool(m Message) {
 	claim := m.Hello.Claim
-	if m.Group == n.state.Group {
-		return
-	}
-	if earlierRelease := claim == nil && m.Hello.Version < n.cfg.Version; earlierRelease && m.Hello.Leads && !m.Hello.Roster.Restored {
-		claim = &timeline.Claim{Timeline: m.Hello.Timeline}
-	}
-	if claim == nil {
+	if claim == nil || m.Group == n.state.Group {
 		return
 	}
 	n.otherPools = slices.DeleteFunc(n.otherPools, func(o otherPool) bool { return o.group == m.Group })
@@ -80,7 +74,7 @@ func (n *Node) withOtherPools(r Roster) *Roster {
 	for _, other := range n.otherPools {
 		for _, s := range other.seats {
 			if other.group != n.state.Group { // which it may have joined since
-				r.Replaced = withWord(r.Replaced, s.Address)
+				r.Replaced = union(r.Replaced, s.Address)
 			}
 		}
 	}

@@ -193,8 +193,8 @@ func restoreLog(log *wal.Log, s state, base wal.Position, salvaged, added [][]by
 }
 
 func (c Config) restoredRoster(from checkpoint, former map[string]string, s state) Roster {
-	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces, Retired: from.Roster.Retired, Replaced: from.Roster.Replaced}
-	roster.Restores = append(slices.Clip(from.Roster.Restores), s.Group)
+	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces}
+	roster.Replaced, roster.ReplacedEpochs = from.Roster.Replaced, from.Roster.ReplacedEpochs
 	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: s.ID})
 	for name, address := range c.Peers {
 		if name != c.Name {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -30,10 +31,8 @@ type Roster struct {
 	Replaces bool `json:"replaces,omitempty"`
 	// Replaced has the addresses of all coordinators that the pool was known to have had when it was last restored, and of each other pool that it has met.
 	Replaced []string `json:"replaced,omitempty"`
-	// Restores has the group that each restore of this data has made, oldest first.
-	Restores []uint64 `json:"restores,omitempty"`
-	// Retired names those that were removed, or given up in a restore. Releases before 0.7.0 keep none of these three lists.
-	Retired []string `json:"retired,omitempty"`
+	// ReplacedEpochs has the epochs that the restores of this data have given up.
+	ReplacedEpochs []uint64 `json:"replaced_epochs,omitempty"`
 }
 
 // staged reports a restore that no operator has confirmed.
@@ -124,11 +123,6 @@ func (r Roster) enteringJoint() Roster {
 }
 
 func (r Roster) leavingJoint() Roster {
-	for _, s := range r.Seats {
-		if s.Leaving {
-			r.Retired = withWord(r.Retired, s.Name)
-		}
-	}
 	r.Seats = slices.DeleteFunc(slices.Clone(r.Seats), func(s Seat) bool { return s.Leaving })
 	for i := range r.Seats {
 		r.Seats[i].Outgoing = 0
@@ -136,9 +130,9 @@ func (r Roster) leavingJoint() Roster {
 	return r.releasedIfMostVote()
 }
 
-// withWord returns a sorted copy of a list that also has the word.
-func withWord(list []string, word string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(list), word))))
+// union returns a sorted copy of a list that also has more.
+func union[T cmp.Ordered](list []T, more ...T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(list, more))))
 }
 
 func (r Roster) releasedIfMostVote() Roster {

@@ -18,6 +18,10 @@ type Holding struct {
 	Group    uint64
 	// Staged says that it is a restore which waits to be confirmed, and Serving that it leads a group at work.
 	Staged, Serving bool
+	// Votes says that its disk has a vote in its group, or had one when it was copied.
+	Votes bool
+	// WentBack says that its files are copies, and that its tally shows later writes than they have.
+	WentBack bool
 	// Applied is the last entry that its machine holds.
 	Applied uint64
 	// Epoch is the latest that its machine or its note knows of.
@@ -25,9 +29,14 @@ type Holding struct {
 	// Members are its group's addresses, by name. Former are more such lists, of coordinators that the pool has had.
 	Members map[string]string
 	Former  []map[string]string
+	// Voters are the members that vote, at the addresses where they are now.
+	Voters map[string]string
 	// Replaces is as in [Config].
 	Replaces bool
 }
+
+// WaitsForOperator reports that the coordinator has a restore or copied files, for which an operator's word may be needed.
+func (h Holding) WaitsForOperator() bool { return h.Staged || h.Standing == Copied }
 
 // Holding says what this member has.
 func (n *Node) Holding() Holding {
@@ -35,15 +44,22 @@ func (n *Node) Holding() Holding {
 	defer n.mu.Unlock()
 	return Holding{
 		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
-		Epoch:   max(n.note.Epoch, n.cfg.Timeline().Epoch),
+		Votes: n.newest.seatOf(n.state.ID).votes(n.state.ID), WentBack: n.wentBack && n.standing() == Copied,
+		Epoch: max(n.note.Epoch, n.cfg.Timeline().Epoch), Voters: n.voters(),
 		Members: n.newest.addresses(), Former: []map[string]string{n.newest.Former, n.note.Members, n.otherCoordinators()}, Replaces: n.newest.Replaces,
 	}
 }
 
+// Surveyed is what an operator has answered for, and gives up for a restore.
+type Surveyed struct {
+	// Addresses are the coordinators', and Epochs all that any node was in.
+	Addresses []string
+	Epochs    []uint64
+}
+
 // Confirm lets a staged restore begin, with an entry by which the machine can tell. It returns nil once
 // that is durable, and [ErrNotLeader] until then: call it again. The group serves once most seats vote.
-// surveyed are the coordinators that the operator has answered for. A name may be empty.
-func (n *Node) Confirm(first []byte, surveyed ...Seat) (err error) {
+func (n *Node) Confirm(first []byte, surveyed Surveyed) (err error) {
 	n.do(func() {
 		r := n.applied.Roster
 		if !r.staged() && n.durable.Commit >= r.At.Index {
@@ -59,12 +75,9 @@ func (n *Node) Confirm(first []byte, surveyed ...Seat) (err error) {
 			for _, p := range n.withOtherData() {
 				next.GivenUp[p.name] = p.hello.History.Through
 			}
-			for _, s := range surveyed {
-				next.Replaced = withWord(next.Replaced, s.Address)
-			}
-			for name := range n.cfg.Others {
-				next.Retired = withWord(next.Retired, name)
-			}
+			next.Replaced = union(next.Replaced, surveyed.Addresses...)
+			own := n.cfg.Claim()
+			next.ReplacedEpochs = union(next.ReplacedEpochs, slices.Concat(surveyed.Epochs, own.GivenUp, []uint64{own.Epoch})...)
 			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next.releasedIfMostVote())) == nil
 		}
 	})
@@ -86,7 +99,7 @@ func (n *Node) confirmationLapsed(r Roster) bool {
 func (n *Node) otherCoordinators() map[string]string {
 	others := map[string]string{}
 	for name, address := range n.cfg.Others {
-		if address != "" && len(n.note.Members) == 0 && n.newest.staged() && n.newest.find(name) < 0 {
+		if address != "" && len(n.note.Members) == 0 && (n.newest.staged() || n.standing() == Copied) && n.newest.find(name) < 0 {
 			others[name] = address
 		}
 	}
@@ -100,8 +113,13 @@ func (n *Node) otherCoordinators() map[string]string {
 func (h *Host) Holding() Holding { return h.node.Holding() }
 
 // Confirm is [Node.Confirm], and waits until that is done.
-func (h *Host) Confirm(ctx context.Context, first []byte, surveyed ...Seat) error {
-	for h.node.Confirm(first, surveyed...) != nil {
+func (h *Host) Confirm(ctx context.Context, first []byte, surveyed Surveyed) error {
+	return h.insist(ctx, func() error { return h.node.Confirm(first, surveyed) })
+}
+
+// insist repeats an operator's request at each tick, until it is done.
+func (h *Host) insist(ctx context.Context, request func() error) error {
+	for request() != nil {
 		if !wait.For(ctx, TickInterval) {
 			return fmt.Errorf("%w: %s", ctx.Err(), h.Status().Why)
 		}

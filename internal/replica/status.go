@@ -172,9 +172,11 @@ func (n *Node) whyOutside(leader *peer) string {
 		return why + "; it is no member of the pool until an operator adds it"
 	case leader != nil:
 		return why + "; it waits for " + leader.name + " to admit it"
-	case n.standing() == Copied && len(n.laterMembers()) > 0:
-		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
-			", so it waits for the pool's other coordinators: start them. If they are gone for good, or were never added, delete members.toml and added.toml beside its keys, and restart it"
+	case n.standing() == Copied && n.newest.staged():
+		return n.whyHeldBack()
+	case n.standing() == Copied:
+		return why + "; it waits for a majority of the other coordinators to elect a leader" + n.aboutPeers() +
+			". If most data folders are copies, and there are no newer ones, run `tidepool recover` on its host"
 	case n.condemned != nil && len(n.newest.Seats) > 1 && len(n.absentVoters()) == 0 && !n.newest.majority(n.isFit):
 		return why + "; too few coordinators have sound disks" + n.aboutPeers() + ". If that lasts, restore the pool from the newest data folder"
 	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):

@@ -23,12 +23,15 @@ func TestOfTwoGroupsOneHaltsAndNeverTheOneThatWasJustChosenOverTheOther(t *testi
 			switch c := &groups[chosen]; {
 			case dice.IntN(3) == 0:
 				from := backups[dice.IntN(len(backups))]
-				from.Epoch, from.Restores = after(from.Epoch), append(slices.Clip(from.Restores), dice.Uint64())
-				groups, chosen, over = append(groups, from.Claim), len(groups), from.group
+				isCurrent := from.Epoch == groups[from.group].Epoch
+				from.Epoch, from.GivenUp = after(from.Epoch), append(slices.Clip(from.GivenUp), from.Epoch)
+				if groups, chosen, over = append(groups, from.Claim), len(groups), len(groups); isCurrent {
+					over = from.group
+				}
 			case chosen == over:
-				c.Epoch = after(c.Epoch)
+				c.Epoch, c.GivenUp = after(c.Epoch), append(slices.Clip(c.GivenUp), c.Epoch)
 			default:
-				c.Epoch, c.GivenUp = after(max(c.Epoch, groups[over].Epoch)), append(slices.Clip(c.GivenUp), groups[over].Epoch)
+				c.Epoch, c.GivenUp = after(max(c.Epoch, groups[over].Epoch)), append(slices.Clip(c.GivenUp), c.Epoch, groups[over].Epoch)
 			}
 			backups = append(backups, backup{groups[chosen], chosen})
 			if a, b := groups[chosen], groups[over]; chosen != over && a.YieldsTo(b) {
@@ -49,5 +52,15 @@ func TestASecondFoundingHaltsNoPool(t *testing.T) {
 	first, second := Claim{Timeline: Timeline{Epoch: 7, First: 7}}, Claim{Timeline: Timeline{Epoch: 900, First: 900}}
 	if first.YieldsTo(second) || second.YieldsTo(first) {
 		t.Error("one halts")
+	}
+}
+
+// Releases up to 0.7.0 have not noted the epoch that a restore replaced.
+func TestAPoolThatNobodyHasChosenHaltsNoRestore(t *testing.T) {
+	for _, first := range []uint64{7, 0} {
+		founded, restored := Claim{Timeline: Timeline{Epoch: 7, First: first}}, Claim{Timeline: Timeline{Epoch: After(7, nil), First: first}}
+		if !founded.YieldsTo(restored) || restored.YieldsTo(founded) {
+			t.Errorf("%+v and %+v", founded, restored)
+		}
 	}
 }

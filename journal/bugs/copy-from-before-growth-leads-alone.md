@@ -6,19 +6,12 @@
 
 **Cause.** A copy resumes if all voters are up, and it asked its own old roster who they are. `members.toml` knew better, but was read only before a founding, and the copy then wrote its old roster over it.
 
-**Fix.** A copy waits while `members.toml` names a coordinator that its roster lacks, and says so. Without that note, a lone copy goes by `added.toml`, though [not as widely as at first](moved-pool-waits-for-retired-hosts.md). A disk in doubt leaves the note alone. A copy that knows no peer waits 3 s for a call, and any lone coordinator 0.5 s. A folder that was put back in place counts as a copy too, by [its tally](rsync-copy-keeps-its-vote.md).
+**What failed.** A copy waited while `members.toml` or `added.toml` named a coordinator that its roster lacked, and otherwise for 3 s. A host that was put back with its settings still led alone.
 
-Adding a coordinator is also a change in the audit log, and [gateways and keepers keep a receipt](rollback-undoes-revocation.md) for it. So a copy that passes all this halts before it serves anything through a gateway that saw the growth, and within a second of any such gateway or keeper reaching it.
+**Fix.** A copy never leads by itself. It [waits for `tidepool recover`](../no-guess-of-history.md), which still reads those two files to know whom to ask.
 
-**What stays, and why no fix is possible.** Take a pool of one coordinator, whose whole host is copied at time T, and two runs.
+**What is left.** A snapshot of a whole machine does not show as a copy, since even its files' inodes and times are the original's. It looks like a plain restart of a pool of one, which must serve. That is the limit of [rollback-undoes-revocation](rollback-undoes-revocation.md), and a gateway or keeper that saw the growth halts such a pool.
 
-1. The host is switched off at T, and the copy is started later.
-2. The pool grows and confirms writes. Then all that saw this are switched off or put back, and the copy is started.
+**Cost.** A pool of one that is moved takes one more command.
 
-The copy has the same bytes in both runs, and hears the same. Even its files' inodes and times are the original's, if the copy is a snapshot of the machine. So the first run is also every plain restart of a pool of one, which must serve. Any program that does so serves in the second run too. No step of the growth can prevent it, since the copy was taken before.
-
-**A second reader's verdict.** Another model checked this proof, and found it sound for a snapshot of the machine. It does not cover a host that is put back file by file, as in the test, since the coordinator then sees that its files are copies. But a second pair of runs does: that host has the same bytes as one that was moved, or whose folder was only given to `chown -R`, as a container's start may do each time. That those resume without an operator is [a choice](old-copies-resume-without-later-hosts.md), so for such a host this is no proof. The argument holds for any number of first hosts. Where something outside the copies knows better, [they now wait](old-copies-resume-without-later-hosts.md).
-
-**Cost.** A pool of one starts 0.5 s later, or 3 s after a move. One that is moved without its note, while later hosts are planned and silent, waits until `added.toml` is deleted, and says so.
-
-**Test.** `TestACopyFromBeforeThePoolGrewDoesNotLeadAlone` and `TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack`, in `internal/node`. `TestKnownBug_copy_from_before_growth_leads_alone`, in `internal/replica`, fails on what stays.
+**Tests.** `TestCopiesFromBeforeThePoolGrewDoNotGoOnWithoutTheLaterHosts`, in `internal/replica`. `TestACopyFromBeforeThePoolGrewDoesNotLeadAlone` and `TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack`, in `internal/node`.

@@ -10,6 +10,6 @@ This bug is open.
 
 **What was tried.** A gateway shows its receipt to every leader that it meets. So the restored pool's gateway was given the old coordinator's address too. That halted a pool of 0.6.0 in both of two runs, and a pool of 0.5.0 in neither. It was not built in: a receipt does not say which restore it is from, so the gateway of a [restore that was given up](given-up-restore-halts-the-chosen-pool.md) would then halt the chosen pool too.
 
-**A fix to try.** The restored pool's leader could issue itself a gateway's certificate, and show its receipt only to coordinators of earlier releases.
+**Why it stays.** The restored pool's leader could pose as a gateway, and show its receipt to coordinators of earlier releases. By the runs above, that would halt only a pool of 0.6.0, and only one whose addresses the restore has kept. No program older than 0.7.0 may run beside this one any more, so it was not built. Upgrade or empty the old hosts before they start.
 
 **Test.** `scenarios/known-bug-replaced-pool-of-an-earlier-release-goes-on.py` is expected to fail.

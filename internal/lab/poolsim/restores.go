@@ -261,6 +261,8 @@ func (s *sim) confirm(m *member, lost []*member) {
 	p := m.process
 	s.operator.group = survey.Group
 	p.do(func() {
-		_ = p.node.Confirm(coordinator.ForkEntry(&schema.Fork{After: survey.Epoch}, secret, p.date()), survey.Seats()...)
+		if p.node.GoOnFromCopies(nil) == nil && survey.Staged {
+			_ = p.node.Confirm(coordinator.ForkEntry(&schema.Fork{After: survey.Epoch}, secret, p.date()), survey.Surveyed())
+		}
 	}) // the next survey shows whether it has
 }

@@ -90,9 +90,9 @@ func (l *Ledger) IsNewRival(epoch uint64) bool {
 	return l.RulesVersion() >= 6 && epoch != 0 && !slices.Contains(l.pool.RivalEpochs, epoch)
 }
 
-// Claim returns what the ledger can show for being the pool. The restores are in the roster.
+// Claim returns what the ledger can show for being the pool. What its restores have given up is in the roster.
 func (l *Ledger) Claim() timeline.Claim {
-	return timeline.Claim{Timeline: l.Timeline(), Former: slices.Clone(l.pool.FormerEpochs), GivenUp: l.givenUpEpochs(), ChosenAt: l.pool.EpochTime}
+	return timeline.Claim{Timeline: l.Timeline(), GivenUp: append(l.givenUpEpochs(), l.pool.FormerEpochs...)}
 }
 
 // givenUpEpochs returns those of the other histories that had halted the pool before its last new epoch. Earlier rules keep only the latest.

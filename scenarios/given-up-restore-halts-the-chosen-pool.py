@@ -1,5 +1,6 @@
 """A restore is stopped before the pool that it came from has heard of it. The operator goes back to that pool, with `pool new-epoch`.
-When the restore's host comes back, the chosen pool must go on. In the control it has heard the restore, which then gets a new epoch."""
+When the restore's host comes back, nothing shows which of the two was chosen last. The restore must confirm nothing,
+and the chosen pool must lose nothing. In the control the old pool has heard the restore, which then gets a new epoch."""
 import time
 
 from harness.accounts import analyst, operator
@@ -37,6 +38,11 @@ job = old_analyst.insist("submit", integer_job("kept"))["job"]
 start("c4", "g2")
 need(until(60, lambda: new_analyst.request("GET", "/jobs")[0] in (200, 423)), "the restore did not start")
 time.sleep(10)
-chosen, given_up = (who.request("GET", f"/jobs/{job}")[0] for who in (old_analyst, new_analyst))
+given_up = new_analyst.request("GET", f"/jobs/{job}")[0]
 takes = new_analyst.call("submit", integer_job("astray"), timeout=15)["exit"] == 0
-verdict(chosen == 200 and given_up == 423, f"for the chosen pool's job, the chosen pool answers {chosen}, and the restore that was given up {given_up}. That confirms a new job: {takes}")
+stop("c4", "g2")
+need(until(60, lambda: old_operator.call("pool", "new-epoch")["exit"] == 0), "the first pool could not be chosen again")
+start("c4", "g2")
+time.sleep(5)
+chosen = old_analyst.request("GET", f"/jobs/{job}")[0]
+verdict(chosen == 200 and given_up == 423 and not takes, f"for the chosen pool's job, the chosen pool answers {chosen}, and the restore that was given up {given_up}. That confirms a new job: {takes}")
