@@ -101,8 +101,11 @@ func (s Survey) find(host Host, ask func(Host) (Holding, error)) Finding {
 	return f
 }
 
-// replaces reports that the operator has given the host up with the restore itself.
+// replaces reports that the operator has given the host up with the restore itself, or by starting its copy at another address.
 func (f Finding) replaces(host Host) bool {
+	if now, votes := f.answer.Voters[host.Name]; !f.answer.Staged {
+		return votes && now != host.Address && f.answer.Members[host.Name] == host.Address
+	}
 	return f.answer.Replaces && f.answer.Members[host.Name] != host.Address
 }
 

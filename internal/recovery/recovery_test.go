@@ -159,3 +159,17 @@ func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
 		t.Errorf("alone: %v", err)
 	}
 }
+
+func TestCopiesAtNewAddressesAreHeldBackOnlyByAnOldHostThatStillRuns(t *testing.T) {
+	w := movedPool()
+	for address := range w {
+		w.change(address, func(h *Holding) { h.Members = map[string]string{"c1": "old:1", "c2": "old:2", "c3": "old:3"} })
+	}
+	if s := w.survey(); s.Check() != nil || s.AwaitsAnswer() {
+		t.Errorf("with the old hosts off: %v", s.Check())
+	}
+	w["old:2"] = w["b:1"]
+	if err := w.survey().Check(); err == nil || !strings.HasSuffix(err.Error(), "--lost old:2") {
+		t.Errorf("with one of them on: %v", err)
+	}
+}
