@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rogpeppe/go-internal/diff"
+
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -22,11 +24,23 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func needsKit(t *testing.T) {
+	t.Helper()
+	tier.Long(t)
+	if _, err := exec.LookPath("llvm-ar-19"); err != nil {
+		t.Skip("llvm-19 is not installed")
+	}
+}
+
+func libraries(t *testing.T) string {
+	t.Helper()
+	needsKit(t)
+	return strings.TrimSpace(string(must(exec.Command("./libraries", "c").Output())))
+}
+
 func build(t *testing.T, compiler string, args ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath("clang-19"); err != nil {
-		t.Skip("clang-19 is not installed")
-	}
+	needsKit(t)
 	program := filepath.Join(t.TempDir(), "program")
 	if text, err := exec.Command(compiler, append(args, "-O2", "-o", program)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, text)
@@ -56,13 +70,23 @@ func TestNamesWorkAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/files
 
 func TestNumbersAreScannedAsOnLinux(t *testing.T) {
 	compareWithNative(t, "testdata/scanning.c")
-	compareWithNative(t, "testdata/scanning.c", "-fwrapv", "-lc-printscan-long-double")
+	compareWithNative(t, "testdata/scanning.c", "-lc-printscan-long-double")
+}
+
+func TestIntegersAreAsWideAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/widths.c") }
+
+func TestRandomNumbersAreLinuxs(t *testing.T) { compareWithNative(t, "testdata/random.c") }
+
+func TestMathsSetsErrnoAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/maths.c") }
+
+func TestCornersAreAsOnLinux(t *testing.T) {
+	compareWithNative(t, "testdata/corners.c")
+	compareWithNative(t, "testdata/corners.c", "-lc-printscan-long-double")
 }
 
 func TestDatesAreReadAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/dates.c") }
 
 func TestAModelsLibraryComesBeforeTheKits(t *testing.T) {
-	tier.Long(t)
 	source := filepath.Join(t.TempDir(), "model.c")
 	must(0, os.WriteFile(source, []byte(`char *strptime(const char *text, const char *format, void *date) { return "own"; }`), 0o600))
 	library := "-Wl,--start-lib," + build(t, "./cc", "-c", source) + ",--end-lib"
@@ -74,12 +98,15 @@ func TestAModelsLibraryComesBeforeTheKits(t *testing.T) {
 }
 
 func TestOptionsAreFoundAsOnLinux(t *testing.T) {
-	compareWithNative(t, "testdata/options.c", "-lc", "-l", "c", "-Wl,-lc", "-Wl,-lm,-lc", "-Xlinker", "-lc")
+	compareWithNative(t, "testdata/options.c", "-lc", filepath.Join(libraries(t), "lib/wasm64-wasi/libc.a"))
 	source := filepath.Join(t.TempDir(), "model.c")
 	const late = `int main(void) { char *args[] = {"model", "town.cfg", "-v", 0}; printf("%d\n", getopt(3, args, "v")); }`
 	for _, text := range []string{
 		"#define _POSIX_C_SOURCE 200809L\n#include <unistd.h>\n" + late,
 		"int optind = 1; __attribute__((noinline)) int getopt(int count, char *const *args, const char *letters) { return optind; }" + late,
+		`int optind = 1; int getopt_long(int count, char **args, const char *letters, void *options, int *index) { return optind; }
+		int main(void) { char *args[] = {"model", "town.cfg", 0}; int (*volatile own)() = getopt_long; printf("%d\n", own(2, args, "v", args, args)); }`,
+		`int rand(void); double sqrt(double), random, y1; int main(void) { printf("%g\n", random + y1 + sqrt(rand())); }`,
 		`int optind = 7; int main(void) { printf("%d\n", optind); }`,
 	} {
 		must(0, os.WriteFile(source, []byte("int printf(const char *, ...);\n"+text), 0o600))
@@ -87,8 +114,9 @@ func TestOptionsAreFoundAsOnLinux(t *testing.T) {
 	}
 	own := filepath.Join(t.TempDir(), "own.c")
 	for caller, text := range map[string]string{
-		"#define _POSIX_C_SOURCE 200809L\n#include <unistd.h>\n" + late:        "int optind; int getopt(int count, char *const *args, const char *letters) { return 7; }",
-		`double getopt(double); int main(void) { printf("%g\n", getopt(6)); }`: "double getopt(double rain) { return rain + 1; }",
+		"#define _POSIX_C_SOURCE 200809L\n#include <unistd.h>\n" + late:                                 "int optind; int getopt(int count, char *const *args, const char *letters) { return 7; }",
+		`int rand(void); double random(double); int main(void) { printf("%g\n", random(rand() > 0)); }`: "double random(double most) { return most + 6; }",
+		`double getopt(double); int main(void) { printf("%g\n", getopt(6)); }`:                          "double getopt(double rain) { return rain + 1; }",
 	} {
 		must(0, errors.Join(os.WriteFile(source, []byte("int printf(const char *, ...);\n"+caller), 0o600), os.WriteFile(own, []byte(text), 0o600)))
 		if got, err := logOf(t, build(t, "./cc", source, own), "", false); got != "7\n" {
@@ -99,123 +127,105 @@ func TestOptionsAreFoundAsOnLinux(t *testing.T) {
 
 func compareWithNative(t *testing.T, source string, kitFlags ...string) {
 	t.Helper()
-	tier.Long(t)
-	native := exec.Command(build(t, "clang-19", source, "-lm"))
+	nativeCompiler, kitCompiler := "gcc", "./cc"
+	if filepath.Ext(source) == ".cpp" {
+		nativeCompiler, kitCompiler = "g++", "./c++"
+	}
+	native := exec.Command(build(t, nativeCompiler, source, "-lm"))
 	native.Dir = t.TempDir()
 	want := string(must(native.Output()))
-	if got, err := logOf(t, build(t, "./cc", append([]string{source}, kitFlags...)...), "", true); got != want {
-		t.Errorf("the kernel printed\n%s%v\nbut the native build printed\n%s", got, err, want)
+	if got, err := logOf(t, build(t, kitCompiler, append([]string{source}, kitFlags...)...), "", true); got != want {
+		t.Errorf("the kernel ended with %v, and differs from the native build:\n%s", err, diff.Diff("native", []byte(want), "kernel", []byte(got)))
 	}
 }
 
 func TestAModelIsRightOrFails(t *testing.T) {
-	tier.Long(t)
 	// It is built in two steps, as by a strict makefile.
 	object := build(t, "./cc", "-Wall", "-Werror", "-c", "testdata/stops.c")
 	kernel := build(t, "./cc", "-std=c89", "-pedantic", "-Wall", "-Wextra", "-Werror", object)
 	for arg, want := range map[string]string{
-		"empty":             "it gave 1\n",
-		"sort":              "it gave 0\n",
-		"sort with no room": "it gave 0\n",
-		"deep":              "it gave 7\n",
-		"deeper":            "out-of-bounds",
-		"sum":               "A signed integer overflowed",
-		"shift":             "A shift overflowed at stops.c:",
-		"narrow":            "did not fit a long",
-		"fast":              "did not fit a long",
-		"add wider":         "did not fit a long",
-		"unsigned":          "did not fit a long",
-		"truncate":          "did not fit a long",
-		"round":             "did not fit a long",
-		"3000000000":        "did not fit a long",
-		"scan":              "did not fit a long",
-		"-nan(ind)":         "cannot read as Linux does",
-		"-0x.g":             "cannot read as Linux does",
-		"harmless":          "it gave 5\n",
-		"hoard":             "ran out of memory",
-		"null":              "through a null pointer",
-		"null and quit":     "through a null pointer",
-		"append":            "it gave 4\n",
-		"jump":              "called longjmp",
+		"empty":              "it gave 1\n",
+		"sort":               "it gave 0\n",
+		"sort with no room":  "it gave 0\n",
+		"deep":               "it gave 7\n",
+		"deeper":             "out-of-bounds",
+		"-nan":               "loses its sign",
+		"print 5%":           "not standard C",
+		"print %Ld":          "not standard C",
+		"print 5%% %ld":      "it gave 4\n",
+		"scan %%%Ld":         "not standard C",
+		"scan %*[%q]%'ld":    "not standard C",
+		"scan %*[%q]%ld":     "it gave 5\n",
+		"date %k":            "not standard C",
+		"date %^b":           "not standard C",
+		"date %10d":          "not standard C",
+		"date %%k %-H":       "it gave 4\n",
+		"wide":               "not standard C",
+		"hoard past 32 bits": "ran out of memory",
+		"-nan(ind)":          "cannot read as Linux does",
+		"-0x.g":              "cannot read as Linux does",
+		"hoard":              "ran out of memory",
+		"null":               "through a null pointer",
+		"null and quit":      "through a null pointer",
+		"append":             "it gave 4\n",
+		"jump":               "called longjmp",
 	} {
 		if got := fmt.Sprint(logOf(t, kernel, arg, false)); !strings.Contains(got, want) || strings.Contains(got, "it gave") != strings.Contains(want, "it gave") {
 			t.Errorf("%s: got %q, want %q", arg, got, want)
 		}
 	}
-	if got, err := logOf(t, build(t, "./cc", "-fwrapv", "testdata/stops.c"), "sum", false); got != "it gave -1089934592\n" {
-		t.Errorf("with -fwrapv: got %q and %v", got, err)
-	}
-}
-
-func TestAConstantThatALongLosesIsRefused(t *testing.T) {
-	tier.Long(t)
-	source := filepath.Join(t.TempDir(), "model.c")
-	must(0, os.WriteFile(source, []byte("char c = 200; int top = 1 << 31; long half = 2.5, all = -1UL; unsigned long hash = 14695981039346656037ULL;"), 0o600))
-	object := build(t, "./cc", "-c", source)
-	for _, text := range []string{
-		"const long x = 100L * 365 * 24 * 3600;", "long x = 3000L << 20;", "long x = 5000L << 20;", "long long x = 1L << 40;",
-		"typedef long money; const money x = 3000000000;", "long x = 3e9;", "const volatile long x = 3000000000;",
-	} {
-		must(0, os.WriteFile(source, []byte(text), 0o600))
-		if said, err := exec.Command("./cc", "-w", "-c", source, "-o", object).CombinedOutput(); err == nil || !strings.Contains(string(said), "does not fit") {
-			t.Errorf("%s gave %v: %s", text, err, said)
-		}
-	}
-}
-
-func TestAFormatOfAnotherSizeIsRefused(t *testing.T) {
-	tier.Long(t)
-	source := filepath.Join(t.TempDir(), "model.c")
-	must(0, os.WriteFile(source, []byte("#include <inttypes.h>\n#include <stdio.h>\nvoid f(int64_t wide, long plain) { CALL; }"), 0o600))
-	object := build(t, "./cc", "-c", `-DCALL=printf("%" PRId64 "%d %lu", wide, plain, sizeof wide)`, source)
-	for _, call := range []string{`printf("%ld", wide)`, `scanf("%ld", &wide)`, `printf("%lld", plain)`} {
-		if said, err := exec.Command("./cc", "-w", "-c", "-DCALL="+call, source, "-o", object).CombinedOutput(); err == nil || !strings.Contains(string(said), "wrong size") {
-			t.Errorf("%s gave %v: %s", call, err, said)
-		}
-	}
 }
 
 func TestOpenMPKeepsItsMeaning(t *testing.T) {
-	tier.Long(t)
-	const want = "2 300.5 27 5 104 1215 24\n" // as gcc's build prints on one thread
+	const want = "2 300.5 27 5 104 1215 24 3000000000\n" // as gcc's build prints on one thread
 	kernel := build(t, "./cc", "-fopenmp", "-Wl,--fatal-warnings", "testdata/openmp.c")
-	if got, _ := logOf(t, kernel, "overflow", false); !strings.Contains(got, "overflowed at openmp.c") {
-		t.Errorf("an atomic sum that overflows gave %q", got)
-	}
 	if got, err := logOf(t, kernel, "", false); got != want {
 		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
 }
 
+func TestCPlusPlusAgreesWithGNUs(t *testing.T) { compareWithNative(t, "testdata/library.cpp") }
+
 func TestCPlusPlus(t *testing.T) {
-	tier.Long(t)
-	if _, err := os.Stat("/usr/lib/wasm32-wasi/libc++.a"); err != nil {
-		t.Skip("libc++-19-dev-wasm32 is not installed")
-	}
-	source := filepath.Join(t.TempDir(), "model.cpp")
-	must(0, os.WriteFile(source, []byte("typedef long money; int main(int count, char **) { DECLARATION * count; return cents == 1; }"), 0o600))
-	for _, declaration := range []string{"const long cents = 1500000000LL", "volatile money cents = 1.5e9"} {
-		if got, _ := logOf(t, build(t, "./c++", "-DDECLARATION="+declaration, source), "", false); !strings.Contains(got, "did not fit a long") {
-			t.Errorf("%s gave %q", declaration, got)
-		}
-	}
-	must(0, os.WriteFile(source, []byte(`#include <iostream>
-		#include <sstream>
-		int main(int, char **args) { long a = 7; size_t b = 7; std::istringstream(args[1]) >> a >> b; std::cout << a << " " << b; }`), 0o600))
-	reader := build(t, "./c++", source)
-	for arg, want := range map[string]string{"-5 3000000000": "-5 3000000000", "": "7 7", "x": "0 7", "3000000000": "did not fit a long", "1 5000000000": "did not fit a long"} {
-		if got, _ := logOf(t, reader, arg, false); !strings.Contains(got, want) {
-			t.Errorf("reading %q gave %q, want %q", arg, got, want)
-		}
-	}
 	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")
 	for arg, want := range map[string]string{
-		"10":    "sum 45, threads 1, opens 0\n",
-		"3.0ft": "\nThe model read \"3.0f\" as a number, which a kernel's C++ library cannot do. Put a space before the unit.\n",
-		"-1":    "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
+		"10": "sum 45, threads 1, opens 0\n",
+		"-1": "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
 	} {
 		if got, err := logOf(t, kernel, arg, true); got != want {
 			t.Errorf("%s: got %q and %v, want %q", arg, got, err, want)
 		}
+	}
+}
+
+// buildRust builds a model as the manual says.
+func buildRust(t *testing.T) string {
+	t.Helper()
+	needsKit(t)
+	if _, err := os.Stat("/usr/lib/rustlib/wasm32-wasi"); err != nil {
+		t.Skip("libstd-rust-dev-wasm32 is not installed")
+	}
+	kernel := filepath.Join(t.TempDir(), "model.wasm")
+	rustc := exec.Command("/usr/bin/rustc", "-O", "--target", "wasm32-wasi", "-C", "overflow-checks=on",
+		"-C", "linker="+must(filepath.Abs("wasm-ld")), "testdata/model.rs", "-o", kernel)
+	if text, err := rustc.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	return kernel
+}
+
+func TestRust(t *testing.T) {
+	kernel := buildRust(t)
+	for arg, want := range map[string]string{"sum": "with overflow", "": "it gave 0\n", ".": "it gave 1\n"} {
+		if got, err := logOf(t, kernel, arg, true); !strings.Contains(got, want) {
+			t.Errorf("%q: got %q and %v, want %q", arg, got, err, want)
+		}
+	}
+}
+
+// The lowering treats each kind of access to memory by itself, and a compiler uses the rarer ones only now and then.
+func TestEveryAccessToMemoryIsLowered(t *testing.T) {
+	if got, err := logOf(t, build(t, "./cc", "-mbulk-memory", "-mnontrapping-fptoint", "testdata/accesses.c"), "", false); got != "0 were wrong\n" {
+		t.Errorf("got %q and %v", got, err)
 	}
 }

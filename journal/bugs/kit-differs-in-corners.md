@@ -1,27 +1,23 @@
-# A kernel's C library differs from Linux's in corners
-
-This bug is open.
+# A kernel differs from the native build in corners
 
 **Found by** testers, who are models, and in reading what earlier fixes had left.
 
-**How it shows.** A model that relies on one of these gets another answer than its native build's, with no message.
+**How it showed.** A model that relied on one of these got another answer than its native build's, with no message.
 
-| The model | On Linux | In a kernel |
-|---|---|---|
-| reads `-nan` into a `float`, or with `strtod` | keeps the sign | drops it |
-| asks `errno` after `sqrt(-1)`, `log`, `exp` or `pow` | finds an error | finds none |
-| asks `errno` after `strtod` or `strtol` has read nothing | finds none | finds `EINVAL` |
-| calls `rand` or `random` | gets one series | gets another |
-| gives `strftime` one of GNU's extras, such as `%k` or `%^b` | gets the text | gets none |
-| scans with `%5c` where two letters are left | gets those | gets no match |
-| reads through a null pointer | crashes | reads zeros |
-| has a stray `%` in a format, or prints a buffer into itself, which C leaves undefined | mostly gets what it meant | loses text |
-| names `libc.a` by its path when it is linked | gets Linux's `qsort`, `getopt` and `strptime` | probably gets WASI's, and not the kit's; this was not run |
+| The model | Now |
+|---|---|
+| calls `rand`, `random`, `rand_r`, `initstate` or `setstate` | gets Linux's numbers. `lcong48` fails to link, since the two libraries undo it differently. |
+| asks `errno` after a mathematical function, or after `strtod` or `strtol` has read nothing | finds what it would on Linux |
+| reads `-nan` | keeps the sign in a `double`. For a `float` the shard fails, since even printing converts it. |
+| scans with `%5c` where two letters are left, or appends by `sprintf(text, "%s more", text)` | gets what it would on Linux |
+| has a stray `%`, or a format that only Linux knows | fails the shard |
+| names `libc.a` by its path, or has a `getopt_long` of its own | gets the kit's functions or its own, as it should, since the kit's are now part of that library |
+| draws from one of C++'s distributions, or walks an `unordered_map` | gets what `g++` gives, since [the library is the same](../porting-kit.md) |
 
-Two more fail the shard, with a message: C++'s `>>` on a number that touches a unit, as in `3.0ft`, and a rare conversion in `strptime`, such as `%U`.
+**Cause.** A kernel has another C library.
 
-**Cause.** A kernel has another C library, and WebAssembly has no guard page. WebAssembly also leaves the sign of a NaN to the machine at each conversion, so the sandbox must drop it for machines to agree.
+**Cost.** See [the kit's entry](../porting-kit.md). A model whose input has `-nan` for a `float`, and which only asks `isnan`, now fails though it would have been right.
 
-**What was tried.** The kit keeps the sign for `%lf`, but cannot for a `float`, which is converted again to be printed. A check of null pointers [missed `p[5]`, and stopped sound models](kit-seals-a-model-past-its-memory.md). The others were not tried.
+**Test.** `TestRandomNumbersAreLinuxs`, `TestMathsSetsErrnoAsOnLinux`, `TestCornersAreAsOnLinux`, `TestCPlusPlusAgreesWithGNUs` and `TestAModelIsRightOrFails`, in `kit`. The second also found that WASI's `acoshf` gives a number for some negative values.
 
-**Test.** `TestKnownBug_kit_differs_in_corners`, in `kit`, is expected to fail.
+**What no design removes.** C leaves some things open, and there is no one native answer to match. `0.0 / 0` prints `-nan` on x86 and `nan` on Arm. gcc on x86 works out a call's arguments from the right, and clang from the left. glibc's `sin` rounds differently with fused multiply-add. A read through a null pointer is undefined, and here gives zeros. A check of null pointers [missed `p[5]`, and stopped sound models](kit-seals-a-model-past-its-memory.md). `ilogb` and `nextafter` set no `errno`, which C also allows. `TestKnownBug_kit_differs_in_corners` is expected to fail.

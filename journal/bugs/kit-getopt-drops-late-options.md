@@ -8,7 +8,7 @@
 
 **Fix.** The kit has its own, which moves each option before the names. It leaves a model's own `getopt` alone, and that of a model which asks for plain POSIX, as Linux does. To call `getopt_long` instead would have clashed with a model's own `optind`.
 
-**What failed.** The first fix moved an option at once. The tester showed that a model which takes a second value by `args[optind++]` then got the file's name. Linux moves them only at the next call, and so does the kit now. WASI's `getopt_long` had that fault too, and is wrapped. A second tester showed that wrapping `getopt` itself broke a model with a helper of that name, and that a model with its own `getopt.c` could fail to link. So the kit's is now linked as from a library. A third tester showed that `-l c` then put WASI's first, so the kit moves that flag to the end. It does not see a path to `libc.a`.
+**What failed.** The first fix moved an option at once. The tester showed that a model which takes a second value by `args[optind++]` then got the file's name. Linux moves them only at the next call, and so does the kit now. WASI's `getopt_long` had that fault too, and is wrapped. A second tester showed that wrapping `getopt` itself broke a model with a helper of that name, and that a model with its own `getopt.c` could fail to link. So the kit's is now linked as from a library. A third tester showed that `-l c` then put WASI's first, so the kit moves that flag to the end. Since 0.8.0 the kit's is part of the C library, so no order matters.
 
 **Cost.** A model must be built again, and gets a new hash.
 

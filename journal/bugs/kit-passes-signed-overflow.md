@@ -9,3 +9,5 @@ A tester, a model, found this in 0.6.0. `size << 20` and a static `100L * 365 * 
 **Test.** `TestAModelIsRightOrFails` and `TestAConstantThatALongLosesIsRefused`.
 
 clang checks no explicit cast between integers, and unsigned arithmetic cannot be told from a hash, so those still lose bits.
+
+**Since 0.8.0** [a `long` has 64 bits](kit-misses-unsigned-overflow.md), so this fix and its test have given way to comparisons with the native build.

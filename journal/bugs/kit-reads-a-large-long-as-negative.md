@@ -9,3 +9,5 @@ A tester, a model, found this in 0.6.0. `atol` and `%ld` read 3000000000 as −1
 **Test.** `TestAModelIsRightOrFails`.
 
 C++'s `>>` was [mended later](kit-stream-cuts-a-long.md).
+
+**Since 0.8.0** [a `long` has 64 bits](kit-misses-unsigned-overflow.md), so this fix and its test have given way to comparisons with the native build.

@@ -9,3 +9,5 @@
 **Fix.** `kit/c++` reads a `long` or an unsigned one as a `long long`, and fails the shard if it does not fit. Streams of wide characters are not covered.
 
 **Test.** `TestCPlusPlus`, in `kit`.
+
+**Since 0.8.0** [a `long` has 64 bits](kit-misses-unsigned-overflow.md), so this fix and its test have given way to comparisons with the native build.

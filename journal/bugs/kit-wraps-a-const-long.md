@@ -15,3 +15,5 @@
 The tester also divided a negative `long` by an `unsigned`. That is unsigned arithmetic in a kernel, and [stays open](kit-misses-unsigned-overflow.md).
 
 **What failed.** At first a negative difference of two `uint_fast32_t` stopped the shard, though it becomes the same `int_fast32_t` as on Linux. A second tester saw that.
+
+**Since 0.8.0** [a `long` has 64 bits](kit-misses-unsigned-overflow.md), so this fix and its test have given way to comparisons with the native build.

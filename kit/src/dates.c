@@ -142,7 +142,6 @@ static void fill_in_days(const struct reading *r, struct tm *date) {
 		date->tm_yday = day;
 }
 
-/* cc links this file only if the model has no strptime of its own. */
 char *strptime(const char *text, const char *format, struct tm *date) {
 	struct reading r = {.text = text, .date = date};
 	if (!read_format(&r, format))

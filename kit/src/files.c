@@ -8,8 +8,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
-
-#define WEAK __attribute__((weak))
+#include "stop.h"
 
 /* The file "wraps" has the linker's flags for these. Both are in one object, which is left out unless chdir is asked for. */
 int __real___wasilibc_find_relpath_alloc(const char *, const char **, char **, size_t *, int);

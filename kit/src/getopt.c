@@ -1,5 +1,4 @@
-/* getopt as on Linux. cc links this file only if the model has none of its own. It takes the place of the library's file,
- * so it has all that the library's getopt_long needs of that. Its names are weak, since a model may have some of them. */
+/* getopt as on Linux. It takes the place of the library's file, so it has all that the library's getopt_long needs of that. */
 #include <stdio.h>
 #include <string.h>
 #include "options.h"
@@ -13,7 +12,8 @@ WEAK void __getopt_msg(const char *program, const char *problem, const char *opt
 	fprintf(stderr, "%s%s%.*s\n", program, problem, (int)length, option);
 }
 
-WEAK int getopt(int count, char **args, const char *letters) {
+/* getopt_long calls this, even if the model has a getopt of its own. */
+int __library_getopt(int count, char **args, const char *letters) {
 	int answer = __kit_pass_names(count, args, letters);
 	if (answer)
 		return answer;
@@ -43,3 +43,5 @@ WEAK int getopt(int count, char **args, const char *letters) {
 		__getopt_msg(args[0], known ? ": option requires an argument: " : ": invalid option: ", letter, 1);
 	return known && letters[0] == ':' ? ':' : '?';
 }
+
+int getopt(int, char **, const char *) __attribute__((weak, alias("__library_getopt")));

@@ -5,10 +5,9 @@
 
 struct option;
 
-/* These are weak, so that a model may bring its own getopt, or variables of these names. Only getopt.c has __optpos. */
-WEAK int __real_getopt_long(int, char *const *, const char *, const struct option *, int *);
-WEAK int __real_getopt_long_only(int, char *const *, const char *, const struct option *, int *);
-WEAK extern int optind, __optpos, __optreset;
+int __library_getopt_long(int, char *const *, const char *, const struct option *, int *);
+int __library_getopt_long_only(int, char *const *, const char *, const struct option *, int *);
+extern int optind, __optpos, __optreset;
 
 int __kit_stops_at_a_name;
 static int names_start, names_end;
@@ -25,8 +24,6 @@ static void move_names(char **args) {
 }
 
 int __kit_pass_names(int count, char **args, const char *letters) {
-	if (!&__optpos)
-		return 0;
 	if (optind == 0 || __optreset) /* which ask for a new start */
 		optind = 1, __optreset = __optpos = names_start = names_end = 0;
 	if (__kit_stops_at_a_name || letters[0] == '+' || letters[0] == '-')
@@ -42,10 +39,10 @@ int __kit_pass_names(int count, char **args, const char *letters) {
 	return -1;
 }
 
-int __wrap_getopt_long(int count, char **args, const char *letters, const struct option *options, int *index) {
-	return __kit_pass_names(count, args, letters) ?: __real_getopt_long(count, args, letters, options, index);
+WEAK int getopt_long(int count, char **args, const char *letters, const struct option *options, int *index) {
+	return __kit_pass_names(count, args, letters) ?: __library_getopt_long(count, args, letters, options, index);
 }
 
-int __wrap_getopt_long_only(int count, char **args, const char *letters, const struct option *options, int *index) {
-	return __kit_pass_names(count, args, letters) ?: __real_getopt_long_only(count, args, letters, options, index);
+WEAK int getopt_long_only(int count, char **args, const char *letters, const struct option *options, int *index) {
+	return __kit_pass_names(count, args, letters) ?: __library_getopt_long_only(count, args, letters, options, index);
 }

@@ -1,6 +1,5 @@
 #pragma once
-
-#define WEAK __attribute__((weak))
+#include "stop.h"
 
 /* Returns getopt's answer, or 0 if that is to read on at optind. */
 int __kit_pass_names(int count, char **args, const char *letters);

@@ -1,4 +1,4 @@
-/* What include/unistd.h calls in place of getopt, which may be the model's own. cc links this file only then. */
+/* What include/unistd.h calls in place of getopt, which may be the model's own. */
 #include "options.h"
 
 int getopt(int, char **, const char *);

@@ -1,6 +1,5 @@
 /* Lets scanf read 85.4 from "85.4E", as on Linux. WASI's library uses up the same letters, but then calls the match
  * failed, since the exponent has no digit. So the letters that its scanner takes are noted, and read again by strtod. */
-#include <errno.h>
 #include <math.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -17,11 +16,10 @@
 #endif
 
 SCANNED __real___floatscan(FILE *, int, int);
-unsigned long long __real___intscan(FILE *, unsigned, int, unsigned long long);
 int __real___shgetc(FILE *);
 void __real___shlim(FILE *, long long);
 
-static bool is_scanning, is_scanning_integer, has_failed, is_at_end;
+static bool is_scanning, has_failed, is_at_end;
 static char taken[2048]; /* more than any double has digits */
 static size_t taken_bytes;
 /* What the file's buffer held when last looked at. */
@@ -58,31 +56,14 @@ int __wrap___shgetc(FILE *file) {
 void __wrap___shlim(FILE *file, long long width) {
 	if (is_scanning)
 		has_failed = true;
-	else if (!is_scanning_integer)
+	else
 		__real___shlim(file, width);
 }
 
-/* Linux reads 0 from "0xg". That is the one match which the library fails without setting errno. */
-unsigned long long __kit_scan_integer(FILE *file, unsigned base, int may_back_up, unsigned long long most) {
-	if (may_back_up) /* as only strtol and its kin may */
-		return __real___intscan(file, base, may_back_up, most);
-	int earlier = errno;
-	errno = 0, is_scanning_integer = true;
-	unsigned long long value = __real___intscan(file, base, may_back_up, most);
-	is_scanning_integer = false;
-	if (errno == EINVAL)
-		__real___shlim(file, 0);
-	if (errno == 0)
-		errno = earlier;
-	return value;
-}
-
-SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {
-	if (is_strtod)
-		return __real___floatscan(file, size, is_strtod);
+static SCANNED scan_for_scanf(FILE *file, int size) {
 	look_at_buffer(file);
 	is_scanning = true, has_failed = is_at_end = false, taken_bytes = 0;
-	SCANNED value = __real___floatscan(file, size, is_strtod);
+	SCANNED value = __real___floatscan(file, size, false);
 	is_scanning = false;
 	if (!has_failed && !isnan(value))
 		return value;
@@ -95,7 +76,7 @@ SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {
 	if (strchr(taken, '(') || ends_in_hex_prefix)
 		__kit_stop("The model scanned \"%.40s\" as a number, which a kernel cannot read as Linux does.", taken);
 	if (!has_failed)
-		return taken[0] == '-' ? -NAN : NAN;
+		return value;
 	char *rest;
 	value = size == 0 ? strtof(taken, &rest) : size == 1 ? strtod(taken, &rest) : strtold(taken, &rest);
 	if (rest != taken && (strspn(rest, "eEpP") > 0 || strncasecmp(rest, "x.", 2) == 0))
@@ -105,4 +86,12 @@ SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {
 		getc(file);
 	__real___shlim(file, 0);
 	return 0;
+}
+
+SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {
+	SCANNED value = is_strtod ? __real___floatscan(file, size, true) : scan_for_scanf(file, size);
+	/* The sandbox drops a NaN's sign at each conversion, and a float is converted even to be printed. */
+	if (size == 0 && isnan(value) && signbit(value))
+		__kit_stop("The model read \"-nan\" into a float, which loses its sign in a kernel. Write \"nan\" in the input.");
+	return value;
 }

@@ -56,7 +56,6 @@ static void merge_sort(struct sort *s, char *items, size_t count) {
 	merge(s, items, middle, items + count * s->size);
 }
 
-/* cc links this file only if the model has no qsort of its own. */
 void qsort(void *items, size_t count, size_t size, int (*compare)(const void *, const void *)) {
 	struct sort s = {compare, size, count / 2, NULL};
 	while (s.spare_items > 0 && !(s.spare = __real_malloc(s.spare_items * size)))

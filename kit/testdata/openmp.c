@@ -24,7 +24,7 @@ int main(int count, char **args) {
 	omp_init_lock(&lock);
 	omp_set_schedule(omp_sched_dynamic, 4);
 	long loss = 0;
-	for (int i = 0; i < 3 && count > 1 && args[1][0]; i++)
+	for (int i = 0; i < 3; i++)
 #pragma omp atomic update /* which passes 32 bits */
 		loss += 1000000000;
 #pragma omp parallel for private(depth) firstprivate(start) lastprivate(last) reduction(+ : volume) schedule(static, 7) num_threads(1)
@@ -64,5 +64,5 @@ int main(int count, char **args) {
 #pragma omp barrier
 #pragma omp flush
 	}
-	printf("%g %g %g %d %d %d %d\n", depth, volume, peak, start, last, tally, own);
+	printf("%g %g %g %d %d %d %d %ld\n", depth, volume, peak, start, last, tally, own, loss);
 }

@@ -1,11 +1,11 @@
 // Does what its argument names, and then says so.
-#include <math.h>
 #include <setjmp.h>
-#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
+#include <wchar.h>
 
 void *__real_malloc(size_t);
 
@@ -35,9 +35,6 @@ int main(int count, char **args) {
 	long result = 0;
 	if (setjmp(place) == 0 && strcmp(args[1], "jump") == 0)
 		longjmp(place, 1);
-	if (strcmp(args[1], "sum") == 0)
-		for (int i = 0; i < count + 3; i++)
-			result += 1500000000;
 	if (strcmp(args[1], "deep") == 0)
 		result = descend(7);
 	if (strcmp(args[1], "deeper") == 0)
@@ -50,43 +47,28 @@ int main(int count, char **args) {
 		result = missorted();
 	if (strcmp(args[1], "empty") == 0)
 		result = chdir("/out") == 0 && fopen("file", "w") && !fopen("", "r");
-	long long large = 1500000000LL * count;
-	if (strcmp(args[1], "shift") == 0)
-		result = 1500L * count << 20;
-	if (strcmp(args[1], "narrow") == 0)
-		result = large;
-	if (strcmp(args[1], "fast") == 0) {
-		int_fast16_t fast = 20000 * count;
-		result = fast;
-	}
-	if (strcmp(args[1], "add wider") == 0)
-		result += large;
-	if (strcmp(args[1], "unsigned") == 0)
-		result = (unsigned)large;
-	if (strcmp(args[1], "truncate") == 0)
-		result = (long)(1.5e9 * count);
-	if (strcmp(args[1], "round") == 0)
-		result = lround(1.5e9 * count);
-	if (strcmp(args[1], "3000000000") == 0)
-		result = atol(args[1]);
-	if (strcmp(args[1], "scan") == 0)
-		sscanf("1 %d 3000000000", "%*d %*[%d] %ld", &result);
 	if (strcmp(args[1], "-nan(ind)") == 0)
 		result = sscanf(args[1], "%*f");
 	if (strcmp(args[1], "-0x.g") == 0)
 		result = sscanf(args[1], "%*3f");
-	if (strcmp(args[1], "harmless") == 0) {
-		unsigned char byte = large;
-		size_t hash = (unsigned long long)large * 0x100000001b3;
-		long below_zero = strlen(args[1]) - 9;
-		int_fast32_t fall = (uint_fast32_t)count - (uint_fast32_t)5;
-		below_zero += fall + 3;
-		sscanf("3000000000 7", "%lld %ld", &large, &result);
-		result += (100 * count << 24 < 0) + byte + (hash * hash != 1) + (below_zero << 2);
-	}
+	char text[99];
+	if (strcmp(args[1], "-nan") == 0)
+		result = sscanf(args[1], "%f", &(float){0});
+	if (strncmp(args[1], "print ", 6) == 0)
+		result = snprintf(text, sizeof text, args[1] + 6, 5L);
+	if (strncmp(args[1], "scan ", 5) == 0)
+		sscanf("%5", args[1] + 5, &result);
+	if (strncmp(args[1], "date ", 5) == 0)
+		result = strftime(text, sizeof text, args[1] + 5, &(struct tm){0});
+	if (strcmp(args[1], "wide") == 0)
+		result = swprintf((wchar_t[9]){0}, 9, L"5%");
 	int *volatile grid = NULL;
+	if (strcmp(args[1], "read null") == 0)
+		result = grid[5];
 	if (strcmp(args[1], "hoard") == 0)
 		grid = calloc(100 << 20, sizeof *grid);
+	if (strcmp(args[1], "hoard past 32 bits") == 0)
+		grid = malloc((1L << 48) - 4096);
 	if (strcmp(args[1], "null") == 0 || strcmp(args[1], "null and quit") == 0) {
 		grid[500] = 1;
 		args[1][4] ? _exit(0) : exit(0);
