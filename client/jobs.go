@@ -163,13 +163,8 @@ func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job,
 }
 
 // AttachPrivateReport stores a page that the job's own analyst sees in place of its report, until that is replaced.
-// A leader older than 0.5.0 refuses it.
 func (c *Client) AttachPrivateReport(ctx context.Context, id string, html []byte) (Job, error) {
-	job, err := c.putReport(ctx, jobPath(id)+"/private-report", html)
-	if refused, ok := errors.AsType[*Error](err); ok && strings.HasPrefix(refused.Message, "the API has no endpoint") {
-		refused.Message = "a private report needs coordinators of 0.5.0 or later: ask an operator to upgrade them"
-	}
-	return job, err
+	return c.putReport(ctx, jobPath(id)+"/private-report", html)
 }
 
 func (c *Client) putReport(ctx context.Context, path string, html []byte) (Job, error) {

@@ -69,3 +69,10 @@ An older pool has to be refused in some way:
 It stops only while the rules in force are old. Otherwise one forgotten host could stop a pool that has long been upgraded. A coordinator that is down holds nothing back, since only a leader can remove a dead one.
 
 One branch for old agents stays: those of 0.3.0 send no value of over 16 KiB with their answers. They speak the same protocol as later ones, and a build from source has no version to refuse.
+
+## Version 7
+
+A live upgrade now starts from 0.7.0, and older pools stop for theirs, in the way chosen above. So one list of released fields replaces a list for each release, and nothing outside the ledger asks whether the rules are older than 6.
+The programs that timed etcd and NATS beside a pool went too. Commit d2868550 has them, in `peers/`.
+
+Two branches for old agents stay, since they guard answers and not convenience. One refuses the agents whose engine miscompiles. The other reads the engine of an agent of 0.5.0 from its platform, so that blaming an engine voids its votes too.

@@ -149,7 +149,7 @@ func (c *call) setSession(value string, maxAge int, inFolder bool) {
 
 func (s *server) signIn(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger) (any, error) {
-		inFolder := c.Header.Get(pageHeader) != "" && l.RulesVersion() >= 6 // or the next leader might serve no folder
+		inFolder := c.Header.Get(pageHeader) != ""
 		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()), inFolder)
 		return viewAccount(c.account), nil
 	})

@@ -42,7 +42,7 @@ func (s *server) keepNotingGateways(ctx context.Context) {
 // noteKeys lets a restore under other keys find out that the ledger's gateways are not its own.
 func (s *server) noteKeys(ctx context.Context) error {
 	due, err := read(s, func(l *ledger.Ledger) (bool, error) {
-		return l.RulesVersion() >= 6 && l.Pool().Keys != string(s.FirstPin), nil
+		return l.Pool().Keys != string(s.FirstPin), nil
 	})
 	if due {
 		_, err = s.node.Do(ctx, &schema.Command{Op: &schema.Command_NoteKeys{NoteKeys: string(s.FirstPin)}})

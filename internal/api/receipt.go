@@ -230,7 +230,7 @@ func (s *server) haltForRollback(ctx context.Context, holder, lost string, shown
 func haltCommand(l *ledger.Ledger, reason string, shown []shownPromise) *schema.Command {
 	halt := &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}}
 	for _, p := range shown {
-		if l.RulesVersion() >= 4 && (p.epoch() > l.Pool().Epoch || !l.Timeline().Continues(p.epoch())) {
+		if p.epoch() > l.Pool().Epoch || !l.Timeline().Continues(p.epoch()) {
 			halt.ShownEpoch = max(halt.ShownEpoch, p.epoch())
 		}
 	}

@@ -16,9 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// setRules is the first version of the rules that has sets.
-const setRules = 5
-
 func parseSetKind(name client.SetKind) (schema.SetKind, error) {
 	for number := range schema.SetKind_name {
 		if kind := schema.SetKind(number); ledger.SetKindName(kind) == string(name) {
@@ -49,12 +46,8 @@ func (s *server) openSet(c *call, wanted client.NewSet) (any, error) {
 		}
 		open.Jobs = append(open.Jobs, id)
 	}
-	err := s.check(func(l *ledger.Ledger) error {
-		if l.RulesVersion() > setRules { // or a coordinator of 0.6.0 could not read it
-			open.Set.Shards = uint64(shards)
-		}
-		return s.checkRoomForSet(l, open.Set)
-	})
+	open.Set.Shards = uint64(shards)
+	err := s.check(func(l *ledger.Ledger) error { return s.checkRoomForSet(l, open.Set) })
 	if err != nil {
 		return nil, err
 	}
@@ -151,9 +144,6 @@ func (s *server) findSet(c *call) (any, error) {
 	}
 	key, word := c.parameter("key"), ledger.SetKindName(kind)
 	id, err := read(s, func(l *ledger.Ledger) (uint64, error) {
-		if l.RulesVersion() < setRules {
-			return 0, refuse(http.StatusConflict, "the pool does not know of a %s yet: an operator must finish upgrading the coordinators", word)
-		}
 		var id uint64
 		var sharers []string
 		for _, set := range l.SetsByKey(kind, key) {

@@ -55,17 +55,6 @@ func repeatSources(l *ledger.Ledger, earlier *ledger.Job, wanted map[string]clie
 	return true
 }
 
-// keepToSourcesGroup does for an order what the ledger does by itself once it has sets. A leader of an earlier release may yet run the job.
-func keepToSourcesGroup(l *ledger.Ledger, order *schema.Order) error {
-	if earlier := l.JobByKey(order.Analyst, order.Key); l.RulesVersion() >= setRules || earlier != nil && earlier.Order().Group == order.Group {
-		return nil
-	}
-	if order.Group = l.GroupFor(order); order.Group == ledger.Nobody {
-		return errTwoGroups
-	}
-	return nil
-}
-
 var errTwoGroups = refuse(http.StatusConflict, "it reads from a job that is kept to a group, so it cannot run in another group or read from one")
 
 // shownGroup is the group that holds now, and not the order's, since clients give it to new jobs on the same inputs.

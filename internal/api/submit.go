@@ -23,9 +23,6 @@ const maxOpenJobs = 1000
 // maxFailedJobs bounds those that stay there for the shards before their failure. The pool never drops those by itself.
 const maxFailedJobs = 3000
 
-// hintRules is the version of the rules from which the log can hold a hint of a job's cost.
-const hintRules = 5
-
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
 func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	terms, badTerms := outline(submission)
@@ -127,13 +124,7 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
 	err := s.check(func(l *ledger.Ledger) (err error) {
-		if l.RulesVersion() < hintRules {
-			order.ShardSeconds = 0
-		}
 		keepEarlierSandbox(l, terms, submit)
-		if err := keepToSourcesGroup(l, order); err != nil {
-			return err
-		}
 		release, err = s.letIn(l, terms, submit)
 		submit.LostPacks = s.lostPacks(l, order)
 		return err

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// witnessedRules is the first version under which every coordinator makes the same entries in the audit log.
-	witnessedRules = 4
 	// maxTestimonyBytes holds more receipts than are checked.
 	maxTestimonyBytes = 4 << 10
 )
@@ -110,11 +108,11 @@ func (s *server) hearWitness(r *http.Request, testimony peer.Testimony) (newest 
 func (s *server) checkTestimony(r *http.Request, testimony peer.Testimony) (newest string, err error) {
 	ctx := r.Context()
 	var own changeReceipt
-	var heeds, witnessed bool
+	var heeds bool
 	var voidKeys uint32
 	err = s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		own, heeds = changeReceiptFor(l), l.Pool().Halted == ""
-		witnessed, voidKeys = l.RulesVersion() >= witnessedRules, keysRetiredBefore(l.Pool(), s.Keys)
+		voidKeys = keysRetiredBefore(l.Pool(), s.Keys)
 		return nil
 	})
 	if err != nil {
@@ -142,7 +140,7 @@ func (s *server) checkTestimony(r *http.Request, testimony peer.Testimony) (newe
 	case own.Index == 0:
 		own.AuditMark = s.lastStoredAudit()
 	}
-	if own.Index == 0 || !witnessed {
+	if own.Index == 0 {
 		return "", nil
 	}
 	return s.sign(own), nil

@@ -75,7 +75,7 @@ func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answe
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
 	case !tiny && !r.ledger.NeedsValue(vote): // an earlier vote has brought it
-	case answer.Value == nil && mostBytesOf(r.ledger.Job(vote.Job), answer) <= wire.LeastInlineBytes:
+	case answer.Value == nil && mostBytesOf(r.ledger.Job(vote.Job), answer) <= wire.InlineValueBytes:
 		r.returnLease(now, s, block) // it should have come with its answer
 		return
 	case answer.Value == nil, !r.hasRoomFor(vote, answer.Value):

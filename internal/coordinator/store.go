@@ -53,7 +53,7 @@ type bucketAddress struct{ c *Coordinator }
 
 func (a bucketAddress) Noted() (bucket string, mayChange bool) {
 	_ = a.c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		bucket, mayChange = l.Pool().Bucket, l.RulesVersion() >= 6 && l.Pool().Halted == ""
+		bucket, mayChange = l.Pool().Bucket, l.Pool().Halted == ""
 		return nil
 	})
 	return bucket, mayChange

@@ -18,7 +18,7 @@ func (c *Core) supportedRules() uint32 {
 	return version
 }
 
-// checkPeers refuses to take part in a pool that coordinators of a release before 0.5.0 still run.
+// checkPeers refuses to take part in a pool that coordinators of a release before 0.7.0 still run.
 // Once the rules have been raised, it is they who stop, at the entry that raises them.
 func (c *Core) checkPeers() error {
 	if c.ledger.RulesVersion() >= schema.OldestVersion {
@@ -26,7 +26,7 @@ func (c *Core) checkPeers() error {
 	}
 	for _, m := range c.log.Status().Members {
 		if m.Version != 0 && m.Version < schema.OldestVersion {
-			return fmt.Errorf("coordinator %s runs a release before 0.5.0, which cannot run beside this one: "+
+			return fmt.Errorf("coordinator %s runs a release before 0.7.0, which cannot run beside this one: "+
 				"stop every coordinator, gateway and keeper, and start them all with this release", m.Name)
 		}
 	}

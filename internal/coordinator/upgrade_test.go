@@ -72,7 +72,7 @@ func TestAContractIsLoggedOnlyOnceEveryCoordinatorReadsIt(t *testing.T) {
 	for _, release := range []struct {
 		rules          uint32
 		newestContract int
-	}{{4, 2}, {5, 3}, {6, 4}, {schema.Version, math.MaxInt}} {
+	}{{schema.OldestVersion, 4}, {schema.Version, math.MaxInt}} {
 		log.other = release.rules
 		for range 3 * memberTicks {
 			r.tick()

@@ -61,10 +61,18 @@ var storedPools = []storedPool{
 		"dc8e6a0ea4791253", "c0548454f1913d4e123bc169f110ea2adf39de34b5972c3bc62df868380def89",
 		"8f0a5d3e626ed985", "618ffdfd1afcac265a01662d323b9ada2e292e5da31c6eaab1e5295dca1bc93d", 25, 25,
 	},
+	{
+		"0.7.0", "a5a14a1d9c7cccb70b3b42c5026c59f83c42f3c7244c2e64d19876b0798a28b5",
+		"23a309e185da1c76", "ee95d0f5027537063579b8e10383d326932d02bedf31ec82ec452ad9e2c9cb84",
+		"5a1a759864a8e3ae", "7ce08d5e4cd0c9bd9d3cb685ec3600f4b59c87c1bc089144b715086fedba1738", 11, 11,
+	},
 }
 
 // storedExports has, by job, the SHA-256 of the export that its own release gave.
-var storedExports = map[string]string{"dc8e6a0ea4791253": "dee919b873cf0e01b09cc2a45f997c426c669580652066521207db80f9432c9e"}
+var storedExports = map[string]string{
+	"dc8e6a0ea4791253": "dee919b873cf0e01b09cc2a45f997c426c669580652066521207db80f9432c9e",
+	"23a309e185da1c76": "c32b1669909be3896566a227ff213cf6c172630168147208144181c804c963ad",
+}
 
 var storedAgents = []string{"ann", "bob", "cy"}
 

@@ -53,7 +53,7 @@ func upgradeInMidJob(t *testing.T, release pooltest.Release) {
 	p.insist(new(any), launch.OperatorFile, "backup", backup)
 	before := p.workers()
 
-	// One agent is never upgraded, and one gateway only for one job.
+	// One agent is never upgraded, and neither is one gateway.
 	for _, name := range []string{"a1", "a2", "a3", "g1"} {
 		p.inMidJob("upgrading "+name, func() { p.restart(name, today) })
 	}
@@ -63,11 +63,7 @@ func upgradeInMidJob(t *testing.T, release pooltest.Release) {
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
 	keeping := kernels.Job{Shards: 60, FileBytes: 20_000}
-	if release.Rules >= 5 {
-		p.finish(p.submit(keeping))
-	} else if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "must finish upgrading") {
-		t.Errorf("under the old rules, a job that keeps files gave %+v", result)
-	}
+	p.finish(p.submit(keeping))
 	p.runALittle(long)
 	p.runALittle(maps)
 	var shorter client.Job
@@ -126,9 +122,7 @@ func upgradeInMidJob(t *testing.T, release pooltest.Release) {
 		}
 	}
 
-	p.restart("g2", today) // or the agents behind it could not help
 	p.finish(p.submit(keeping))
-	p.restart("g2", old)
 
 	p.inMidJob("going back to the release, which must refuse", func() {
 		p.restart("c2", old)

@@ -247,7 +247,7 @@ func TestAnUpgradedPoolChecksTheJobsThatItHadSealed(t *testing.T) {
 	rules := ledger.DefaultRules()
 	rules.RecountBudget = 5
 	r := pairRig(t, rules, 16)
-	r.ledger.Pool().Rules = schema.OldestVersion
+	r.ledger.Pool().Rules = 4
 	r.reload()
 	random := rand.New(rand.NewPCG(1, 1))
 	sound, onTwo, _ := r.sealOnPairs(random, 45, 45, r.ledger.Workers()[:3])

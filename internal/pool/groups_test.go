@@ -140,7 +140,7 @@ func (r *groupRig) request(random *rand.Rand) {
 // The pool starts under the rules of 0.5.0, which store a reader of a group's job with no group, and is upgraded twice.
 func TestNoLeaseLeavesTheGroupOfItsJobOrItsSources(t *testing.T) {
 	for seed := range uint64(30) {
-		r, random := newGroupRig(t, schema.OldestVersion), rand.New(rand.NewPCG(seed, 3))
+		r, random := newGroupRig(t, 4), rand.New(rand.NewPCG(seed, 3))
 		for step := range 120 {
 			if step == 30 || step == 70 {
 				r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: r.ledger.RulesVersion() + 1}})
@@ -161,7 +161,7 @@ func TestNoLeaseLeavesTheGroupOfItsJobOrItsSources(t *testing.T) {
 }
 
 func TestAStoredReaderOfAnotherGroupSaysWhyNobodyRunsIt(t *testing.T) {
-	r := newGroupRig(t, schema.OldestVersion)
+	r := newGroupRig(t, 4)
 	source := r.add("", "a", 2, func(s *schema.Submit) { s.Order.Group = "north" })
 	for range 8 {
 		r.work()

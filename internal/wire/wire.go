@@ -40,8 +40,6 @@ const (
 	// InlineValueBytes is the largest value that travels with its answer. Below it, sending a value twice
 	// costs less than asking for it and giving it a file.
 	InlineValueBytes = 64 << 10
-	// LeastInlineBytes is where agents of release 0.3.0 stop.
-	LeastInlineBytes = 16 << 10
 	// MaxFailureBytes bounds a failure's reason and log, which are untrusted text.
 	MaxFailureBytes = 8 << 10
 	// ContractVersion is the newest that this release's agents, gateways and keepers can read.

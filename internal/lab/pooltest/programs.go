@@ -25,9 +25,9 @@ type Release struct {
 
 var (
 	// RecentReleases are those whose pools can be upgraded node by node.
-	RecentReleases = []Release{{"0.5.0", "1e91748", 4}, {"0.6.0", "49182aee", 5}, {"0.7.0", "d2868550", 6}}
+	RecentReleases = []Release{{"0.7.0", "d2868550", 6}}
 	// EarlierReleases are those whose pools must stop for their upgrade.
-	EarlierReleases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}}
+	EarlierReleases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}, {"0.5.0", "1e91748", 4}, {"0.6.0", "49182aee", 5}}
 )
 
 // packageDir is inside the module, wherever a test has moved since.

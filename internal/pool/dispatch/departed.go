@@ -26,7 +26,7 @@ func (d *Dispatcher) noteDeparture(a *agent) {
 }
 
 func (d *Dispatcher) noteAbsences() {
-	if d.now >= max(d.absencesNotedAt, d.ledSince)+trust.AbsencePeriod && d.ledger.RulesVersion() >= 6 {
+	if d.now >= max(d.absencesNotedAt, d.ledSince)+trust.AbsencePeriod {
 		d.absences, d.absencesNotedAt = append(d.absences, d.referee.Absences()...), d.now
 	}
 }

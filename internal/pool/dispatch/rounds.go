@@ -354,9 +354,6 @@ func (d *Dispatcher) reportRound(r *round) {
 		report.Job, report.Kind, report.AvoidedEngines = r.id, r.kind, r.edition
 		report.Since = r.since
 		slices.SortFunc(report.Upheld, func(a, b *schema.Upheld) int { return cmp.Compare(a.Span, b.Span) })
-		if d.ledger.RulesVersion() < 6 {
-			report.Since, report.Upheld = 0, nil
-		}
 		r.report, r.reporting, r.reportedAt = &schema.Checked{}, true, d.now
 		d.out.Propose(&schema.Command{Op: &schema.Command_Checked{Checked: report}})
 	}

@@ -21,8 +21,8 @@ type field struct {
 	message  *layout
 	enum     protoreflect.EnumDescriptor
 	floating bool
-	contract bool   // its bytes are an encoded contract
-	since    uint32 // the first version of the rules whose commands may hold it
+	contract bool // its bytes are an encoded contract
+	released bool
 }
 
 var layouts = map[protoreflect.Name]*layout{}
@@ -45,7 +45,7 @@ func layoutOf(message protoreflect.MessageDescriptor) *layout {
 	for i := range message.Fields().Len() {
 		d := message.Fields().Get(i)
 		f := &field{FieldDescriptor: d, enum: d.Enum(), floating: d.Kind() == protoreflect.DoubleKind || d.Kind() == protoreflect.FloatKind}
-		f.since = firstVersionWith(l.name, int32(d.Number()))
+		f.released = isReleased(l.name, int32(d.Number()))
 		f.contract = d.Kind() == protoreflect.BytesKind && d.Name() == "contract"
 		if d.Message() != nil {
 			f.message = layoutOf(d.Message())
@@ -82,23 +82,23 @@ func (l *layout) next(data []byte) (number protowire.Number, f *field, value, re
 // does not know: a command, a field at any depth, a value of an enum, or a version of contract.
 // Protobuf would pass over it, and the command would then mean less here than to its author.
 func CheckCommand(encoded []byte, version uint32) error {
-	return layouts["Command"].check(encoded, max(version, OldestVersion))
+	return layouts["Command"].check(encoded, version < Version)
 }
 
-func (l *layout) check(data []byte, version uint32) error {
+func (l *layout) check(data []byte, onlyReleased bool) error {
 	for len(data) > 0 {
 		number, f, value, rest, err := l.next(data)
 		switch {
 		case err != nil:
 		case f == nil:
 			err = fmt.Errorf("field %d of %s", number, l.name)
-		case version < f.since:
+		case onlyReleased && !f.released:
 			err = fmt.Errorf("%s.%s", l.name, f.Name())
 		case f.message != nil:
-			err = f.message.check(value, version)
+			err = f.message.check(value, onlyReleased)
 		case f.enum != nil:
-			err = checkEnum(f.enum, value, version)
-		case f.contract && version < firstVersionReading(contract.VersionOf(value)):
+			err = checkEnum(f.enum, value, onlyReleased)
+		case f.contract && onlyReleased && contract.VersionOf(value) > newestReleasedContract:
 			err = fmt.Errorf("a contract of version %d", contract.VersionOf(value))
 		}
 		if err != nil {
@@ -110,13 +110,13 @@ func (l *layout) check(data []byte, version uint32) error {
 }
 
 // checkEnum takes one value, or a packed list of them.
-func checkEnum(enum protoreflect.EnumDescriptor, data []byte, version uint32) error {
+func checkEnum(enum protoreflect.EnumDescriptor, data []byte, onlyReleased bool) error {
 	for len(data) > 0 {
 		value, size := protowire.ConsumeVarint(data)
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || version < Version && version < firstVersionWith(enum.Name(), int32(value)) {
+		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || onlyReleased && !isReleased(enum.Name(), int32(value)) {
 			return fmt.Errorf("value %d of %s", value, enum.Name())
 		}
 		data = data[size:]

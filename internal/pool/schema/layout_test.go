@@ -20,35 +20,30 @@ func TestNoMessageHasAMap(t *testing.T) {
 }
 
 func TestEveryReleasedFieldIsStillRead(t *testing.T) {
-	for _, r := range releases {
-		for name, numbers := range r.added {
-			if File_record_proto.Enums().ByName(name) != nil || File_command_proto.Enums().ByName(name) != nil {
-				continue
-			}
-			for _, number := range numbers {
-				if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
-					t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
-				}
+	for name, numbers := range released {
+		if File_record_proto.Enums().ByName(name) != nil || File_command_proto.Enums().ByName(name) != nil {
+			continue
+		}
+		for _, number := range numbers {
+			if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
+				t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
 			}
 		}
 	}
 }
 
-func TestEachReleaseTakesOnlyTheCommandsThatItKnows(t *testing.T) {
-	if len(releases) != Version-OldestVersion {
-		t.Fatalf("%d releases are listed for the versions from %d to before %d", len(releases), OldestVersion, Version)
+func TestTheLastReleaseTakesOnlyTheCommandsThatItKnows(t *testing.T) {
+	if Version != OldestVersion+1 {
+		t.Fatal("one list of released fields serves only for neighbouring versions")
 	}
 	for _, f := range layouts["Command"].fields {
 		if f == nil {
 			continue
 		}
 		encoded := protowire.AppendBytes(protowire.AppendTag(nil, f.Number(), protowire.BytesType), nil)
-		known := false
-		for _, r := range releases {
-			known = known || slices.Contains(r.added["Command"], int32(f.Number()))
-			if old, today := CheckCommand(encoded, r.rules), CheckCommand(encoded, Version); (old == nil) != known || today != nil {
-				t.Errorf("of %s version %d says %v, and this one %v", f.Name(), r.rules, old, today)
-			}
+		known := slices.Contains(released["Command"], int32(f.Number()))
+		if old, today := CheckCommand(encoded, OldestVersion), CheckCommand(encoded, Version); (old == nil) != known || today != nil {
+			t.Errorf("of %s the last release says %v, and this one %v", f.Name(), old, today)
 		}
 	}
 }

@@ -8,6 +8,6 @@ package schema
 // that this program knows. A coordinator refuses a ledger of a later one.
 const Version = 7
 
-// OldestVersion is that of release 0.5.0, the oldest whose coordinators can run beside this program.
+// OldestVersion is that of release 0.7.0, the oldest whose coordinators can run beside this program.
 // The ledger still applies the entries of earlier versions that a stored log ends with, but no leader works by them.
-const OldestVersion = 4
+const OldestVersion = 6

@@ -118,9 +118,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	if !v.Probe {
 		v.Drawn, v.Spent = p.purpose.Drawn, uint32(p.purpose.Spent)
 	}
-	if r.ledger.RulesVersion() >= 5 {
-		v.Engine, v.Trial = uint32(cmp.Or(quorum.Engine(p.purpose.Engine), m.engine)), p.purpose.Trial
-	}
+	v.Engine, v.Trial = uint32(cmp.Or(quorum.Engine(p.purpose.Engine), m.engine)), p.purpose.Trial
 	if job == nil || job.Contract() == nil {
 		return
 	}
@@ -139,7 +137,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		}
 		v.Budget = new(uint32(draw.Budget(job.Unsettled(), roster.Size(), c.Slots)))
 	}
-	if job.Sealed() && r.ledger.RulesVersion() >= 5 {
+	if job.Sealed() {
 		v.Owners = uint32(min(r.ownersFor(job, c.Job), math.MaxUint8))
 	}
 	guardsSeal := job.Sealed() && job.Order().Vouched
