@@ -134,6 +134,17 @@ func (c *Client) Delete(ctx context.Context, id string) error {
 	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id)})
 }
 
+// DeleteRuns is for a study that has been run more than once, which [Client.Delete] refuses.
+// runs is "all", "earlier" for the jobs that its latest run does not use, or "latest" for those that it added.
+func (c *Client) DeleteRuns(ctx context.Context, id, runs string) error {
+	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id) + query("runs", runs)})
+}
+
+// Uphold is an operator's. It lifts the dispute of a job whose result a vouched job has sealed since.
+func (c *Client) Uphold(ctx context.Context, id string) error {
+	return c.do(ctx, request{method: http.MethodPost, path: jobPath(id) + "/uphold"})
+}
+
 // Export writes the one file from which anyone can replay a sealed job. After
 // an error, what was written is incomplete.
 func (c *Client) Export(ctx context.Context, id string, w io.Writer) error {

@@ -30,7 +30,7 @@ func newJobCommand() *cobra.Command {
 			func(words []string) client.Change { return client.Change{Unshare: words} }),
 		newPrioritiseCommand(), newExtendCommand(), newLogCommand(),
 		poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a", askAbout((*client.Client).Cancel, writeJob)),
-		newDeleteCommand(),
+		newDeleteCommand(), newUpholdCommand(),
 	)
 }
 
@@ -134,11 +134,27 @@ func newLogCommand() *cobra.Command {
 }
 
 func newDeleteCommand() *cobra.Command {
-	return poolCommand("delete JOB", "Remove a job that has ended, with its result", "tidepool job delete 5f0c2a9be1d4773a",
+	var runs string
+	cmd := poolCommand("delete JOB", "Remove a job that has ended, with its result", "tidepool job delete 5f0c2a9be1d4773a",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			if err := pool.Delete(cmd.Context(), args[0]); err != nil {
+			if err := pool.DeleteRuns(cmd.Context(), args[0], runs); err != nil {
 				return err
 			}
+			if runs != "" {
+				return cli.Printf(cmd, map[string]string{"job": args[0], "deleted_runs": runs}, "deleted %s runs of %s\n", runs, args[0])
+			}
 			return cli.Printf(cmd, map[string]string{"job": args[0], "state": "deleted"}, "deleted job %s\n", args[0])
+		})
+	cmd.Flags().StringVar(&runs, "runs", "", "of a study that was run more than once: all, earlier or latest")
+	return cmd
+}
+
+func newUpholdCommand() *cobra.Command {
+	return poolCommand("uphold JOB", "As an operator, lift a dispute once a vouched job has sealed the same result", "tidepool job uphold 5f0c2a9be1d4773a",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			if err := pool.Uphold(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return cli.Printf(cmd, map[string]any{"job": args[0], "upheld": true}, "lifted the dispute of job %s\n", args[0])
 		})
 }

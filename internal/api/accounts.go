@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"net/http"
 	"regexp"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -47,7 +46,7 @@ func checkShare(share float64) error {
 }
 
 func (s *server) addAccount(c *call, wanted client.NewAccount) (any, error) {
-	account := &schema.Account{Name: wanted.Name, Share: cmp.Or(wanted.Share, 1), Created: time.Now().Unix()}
+	account := &schema.Account{Name: wanted.Name, Share: cmp.Or(wanted.Share, 1), Created: s.node.Date().Unix()}
 	if !accountName.MatchString(wanted.Name) {
 		return nil, invalid("the name %.80q must be at most 64 ASCII letters, digits and _ . @ -, and start with a letter or digit", wanted.Name)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -169,7 +170,23 @@ func (s *server) sealJob(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) deleteJob(c *call, job snapshot) (any, error) {
-	_, err := s.do(c, &schema.Command{Op: &schema.Command_Delete{Delete: job.id}})
+	command := &schema.Command{Op: &schema.Command_Delete{Delete: job.id}}
+	if word := c.parameter("runs"); word != "" {
+		runs, known := schema.Runs_value["RUNS_"+strings.ToUpper(word)]
+		if !known {
+			return nil, invalid("runs is %.40q, but must be all, earlier or latest", word)
+		}
+		command.Op = &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: job.id, Runs: schema.Runs(runs)}}
+	}
+	_, err := s.do(c, command)
+	return struct{}{}, err
+}
+
+func (s *server) upholdJob(c *call) (any, error) {
+	id, err := ledger.ParseJobName(c.PathValue("job"))
+	if err == nil {
+		_, err = s.do(c, &schema.Command{Op: &schema.Command_Uphold{Uphold: id}})
+	}
 	return struct{}{}, err
 }
 

@@ -30,7 +30,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	stores.members = status.Members
 	coordinators, health := viewCoordinators(status), s.node.Health()
 	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
-	gateways := s.heardGateways()
+	gateways, clocks := s.heardGateways(), checkClocks(status, time.Now(), s.node.Date())
 	thin, troubles := s.node.GatewayTroubles()
 	slices.Sort(thin)
 	fleet, fleetErr := s.readFleet()
@@ -40,9 +40,9 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways, thin, troubles), checkRules(l, coordinators), checkStates(status), keys,
-			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
-			checkEngines(l), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health, thin),
+			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways, thin, troubles), checkRules(l, coordinators), checkStates(status), clocks, keys,
+			checkArithmetic(l, health, s.node.Date()), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
+			checkEngines(l, s.node.Date()), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health, thin),
 		}}, nil
 	})
 }
@@ -203,12 +203,12 @@ func checkStates(status replica.Status) client.Finding {
 }
 
 // checkArithmetic names the servers that have lately got a value wrong.
-func checkArithmetic(l *ledger.Ledger, health *coordinator.Health) client.Finding {
+func checkArithmetic(l *ledger.Ledger, health *coordinator.Health, date time.Time) client.Finding {
 	if health.Disagreement {
 		return finding(client.Problem, "arithmetic", "jobs wait, since no two servers agree on a sum: start every coordinator, so that a third can show which has faulty memory")
 	}
 	var faults []string
-	for _, f := range l.RecentKeeperFaults(time.Now().Unix()) {
+	for _, f := range l.RecentKeeperFaults(date.Unix()) {
 		faults = append(faults, fmt.Sprintf("%s was overruled at %s (%s; %d in all)", f.Keeper, time.Unix(f.Time, 0).UTC().Format(time.RFC3339), f.What, f.Count))
 	}
 	if len(faults) > 0 {

@@ -13,9 +13,9 @@ import (
 )
 
 // checkEngines names the engines that have lately been found to get a kernel wrong.
-func checkEngines(l *ledger.Ledger) client.Finding {
+func checkEngines(l *ledger.Ledger, date time.Time) client.Finding {
 	const shown = 3
-	faults := l.EngineFaults(time.Now().Unix())
+	faults := l.EngineFaults(date.Unix())
 	if len(faults) == 0 {
 		return finding(client.Fine, "engines", "none has been found to get a kernel wrong in the last month")
 	}

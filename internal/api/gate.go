@@ -38,12 +38,12 @@ func credentialsOf(r *http.Request) credentials {
 }
 
 // account returns whose they are, or nil.
-func (c credentials) account(l *ledger.Ledger) *schema.Account {
+func (c credentials) account(l *ledger.Ledger, date time.Time) *schema.Account {
 	switch {
 	case c.hasToken:
 		return l.AccountByToken(c.tokenHash)
 	case c.cookie != nil:
-		return sessionAccount(l, c.cookie.Value, time.Now())
+		return sessionAccount(l, c.cookie.Value, date)
 	}
 	return nil
 }
@@ -68,7 +68,7 @@ func (s *server) admit(c *call) error {
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		halted, epoch, retiredKeys = l.Pool().Halted, l.Pool().Epoch, keysRetiredBefore(l.Pool(), s.Keys)
-		account = c.credentials.account(l).CloneVT()
+		account = c.credentials.account(l, s.node.Date()).CloneVT()
 		return nil
 	})
 	// Receipts come first: a rollback may have taken their holder's account too. A call that passes again has shown them.
@@ -150,7 +150,7 @@ func (c *call) setSession(value string, maxAge int, inFolder bool) {
 func (s *server) signIn(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		inFolder := c.Header.Get(pageHeader) != ""
-		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()), inFolder)
+		c.setSession(session(l, c.account, s.node.Date().Add(sessionLife).Unix()), int(sessionLife.Seconds()), inFolder)
 		return viewAccount(c.account), nil
 	})
 }

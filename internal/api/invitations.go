@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -69,7 +68,7 @@ func (s *server) addInvitation(c *call, terms client.NewInvitation) (any, error)
 	if err := checkInvitation(terms, invite); err != nil {
 		return nil, err
 	}
-	hash, now := contract.HashOf(invite.Secret), time.Now().Unix()
+	hash, now := contract.HashOf(invite.Secret), s.node.Date().Unix()
 	invitation := &schema.Invitation{
 		Hash: hash[:], Owner: norm.NFKC.String(terms.Owner), OwnerEach: terms.OwnerEach, Vouched: terms.Vouched, Group: terms.Group,
 		MaxUses: cmp.Or(terms.MaxUses, 1), Created: now, Expires: now + cmp.Or(terms.ValidSeconds, defaultValidSeconds),

@@ -15,7 +15,7 @@ import (
 
 func mayEndRights(command *schema.Command) bool {
 	switch command.Op.(type) {
-	case *schema.Command_PutAccount, *schema.Command_SignOut, *schema.Command_NewEpoch, *schema.Command_Configure, *schema.Command_Delete:
+	case *schema.Command_PutAccount, *schema.Command_SignOut, *schema.Command_NewEpoch, *schema.Command_Configure, *schema.Command_Delete, *schema.Command_DeleteRuns:
 		return true
 	}
 	return false
@@ -26,7 +26,7 @@ func (s *server) endRevoked(asker *call) {
 	_ = s.check(func(l *ledger.Ledger) error { // it fails only on a deposed leader
 		for key := range s.calls.Range {
 			c := key.(*call)
-			switch account, job := c.credentials.account(l), c.sharedJob.Load(); {
+			switch account, job := c.credentials.account(l, s.node.Date()), c.sharedJob.Load(); {
 			case c == asker:
 			case account == nil:
 				c.end(errBadToken)

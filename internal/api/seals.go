@@ -85,7 +85,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	if knowsOfDoubts, _ := strconv.ParseBool(r.URL.Query().Get("doubted")); !knowsOfDoubts { // it must not take the seal for sound
 		check.Rechecking, check.Doubted = check.Rechecking+check.Doubted, 0
 	}
-	check.CheckedAt = time.Now().UTC().Truncate(time.Second)
+	check.CheckedAt = s.node.Date().UTC().Truncate(time.Second)
 	for _, period := range s.Keys {
 		check.PoolKeys = append(check.PoolKeys, period.Key)
 	}

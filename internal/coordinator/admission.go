@@ -28,7 +28,7 @@ func (t *sessionTable) admit(s *session) {
 	w, invitation := t.ledger.WorkerByKey(s.hello.PublicKey), t.invitationOf(s.hello)
 	// Strangers are turned away here, so that they cannot fill the log.
 	var refusal error
-	switch date := t.config.Date().Unix(); {
+	switch date := t.Date().Unix(); {
 	case s.hello.Farewell != nil:
 		t.seeOff(s, w)
 		return

@@ -31,7 +31,7 @@ func (r *reign) compareStates() {
 	}
 	last.suspect = 0
 	last.underWay = true
-	r.log.Propose(encodeCommand(&schema.Command{Op: &schema.Command_Compare{Compare: round}}, r.config.Date()), func(any, error) {
+	r.log.Propose(encodeCommand(&schema.Command{Op: &schema.Command_Compare{Compare: round}}, r.Date()), func(any, error) {
 		last.index, last.underWay = r.ledger.Pool().Applied, false
 	})
 }

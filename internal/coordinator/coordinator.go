@@ -88,6 +88,7 @@ func Open(config Config) (*Coordinator, error) {
 	})
 	config.Replica.Version, config.Replica.Timeline = schema.Version, c.core.Timeline
 	config.Replica.Claim = func() timeline.Claim { return *c.core.claim.Load() }
+	config.Replica.Date = time.Now
 	config.Replica.Reached = func() bool { return c.links.count() > 0 && !c.objects.CutOff() }
 	config.Replica.Failing = func() error { return cmp.Or(c.objects.Failing(), c.links.failing()) }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }
@@ -172,7 +173,7 @@ func (c *Coordinator) Do(ctx context.Context, command *schema.Command) (ledger.O
 
 func (c *Coordinator) propose(command *schema.Command) <-chan ledger.Outcome {
 	done := make(chan ledger.Outcome, 1)
-	entry := encodeCommand(command, time.Now())
+	entry := encodeCommand(command, c.Date())
 	c.locked(func() {
 		if err := c.core.mayLog(entry); err != nil {
 			done <- ledger.Outcome{Err: err}

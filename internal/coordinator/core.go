@@ -41,7 +41,7 @@ type CoreConfig struct {
 	// SigningKey signs seals.
 	SigningKey ed25519.PrivateKey
 
-	// Uptime is monotonic, and decides everything. Date is only recorded.
+	// Uptime is monotonic, and decides everything. Date is this host's: see [Core.Date].
 	Uptime func() time.Duration
 	Date   func() time.Time
 	// Random must be unpredictable, and never fail.
@@ -95,6 +95,9 @@ type Core struct {
 	// halted and claim are the ledger's, for any goroutine to read.
 	halted atomic.Bool
 	claim  atomic.Pointer[timeline.Claim]
+	// So are loggedDate, in Unix seconds, and otherClocks.
+	loggedDate  atomic.Int64
+	otherClocks atomic.Pointer[[]replica.ClockReading]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -159,6 +162,7 @@ func (c *Core) Ledger() *ledger.Ledger { return c.ledger }
 func (c *Core) Timeline() timeline.Timeline { return c.claim.Load().Timeline }
 
 func (c *Core) publish() {
+	c.loggedDate.Store(c.ledger.Pool().Date)
 	c.halted.Store(c.ledger.Pool().Halted != "")
 	if published := c.claim.Load(); published == nil || published.Timeline != c.ledger.Timeline() {
 		c.claim.Store(new(c.ledger.Claim()))
@@ -199,7 +203,7 @@ func (c *Core) guard(step func()) {
 	if err := ledger.Reading(step); err != nil {
 		c.ledger.GiveUp(err)
 		if c.leading {
-			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.config.Date()), nil)
+			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.Date()), nil)
 		}
 		c.Follow()
 	}
@@ -252,6 +256,7 @@ func (c *Core) Checkpoint(store replica.Writer) { c.ledger.Checkpoint(store) }
 // Lead implements [replica.Machine].
 func (c *Core) Lead() {
 	c.leading = true
+	c.noteClocks(c.log.Status())
 	if c.ledger.Founded() {
 		if !c.raiseRules() {
 			c.beginReign()
@@ -262,7 +267,7 @@ func (c *Core) Lead() {
 	operator := &schema.Account{Name: FirstOperator, Role: schema.Role_ROLE_OPERATOR, TokenHash: c.config.OperatorTokenHash[:]}
 	secret := c.randomBytes()
 	found := &schema.Found{Secret: secret[:], Operator: operator, Rules: c.supportedRules()}
-	c.append(encodeCommand(&schema.Command{Op: &schema.Command_Found{Found: found}}, c.config.Date()), nil)
+	c.append(encodeCommand(&schema.Command{Op: &schema.Command_Found{Found: found}}, c.Date()), nil)
 }
 
 // Follow implements [replica.Machine].
@@ -301,6 +306,7 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
+		c.noteClocks(status)
 		c.tellMembers(status)
 		c.haltIfOutdated(status)
 		if c.reign != nil && !c.raiseRules() && !status.AwaitsVerdict() {
@@ -342,7 +348,7 @@ func memberAddresses(status replica.Status) []string {
 // Propose dates a command and puts it in the log. done, which may be nil, gets
 // its outcome, whose Err may also be one of package replica's.
 func (c *Core) Propose(command *schema.Command, done func(ledger.Outcome)) {
-	entry := encodeCommand(command, c.config.Date())
+	entry := encodeCommand(command, c.Date())
 	if err := c.mayLog(entry); err != nil {
 		c.refuseLater(err, done)
 		return

@@ -85,7 +85,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 		r.watch.keepersBehindUntil = now + lately
 	}
 	health.KeepersBehind, health.SealingBehind = now < r.watch.keepersBehindUntil, r.keepers.chores >= mostForSealing
-	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
+	health.Overruled = len(r.ledger.RecentKeeperFaults(r.Date().Unix()))
 	for _, s := range r.sealers {
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)
 		if why := r.hindrance(s); why != "" {

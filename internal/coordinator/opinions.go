@@ -19,8 +19,6 @@ const (
 	opinionPatience = time.Second
 	// opinionConnections bounds the sockets that a crowd of readers can open to each follower.
 	opinionConnections = 32
-	// opinionRules is the first version of the rules whose coordinators give opinions.
-	opinionRules = 6
 )
 
 // An Opinion is what one coordinator says of another's gists.
@@ -87,7 +85,7 @@ func (o SecondOpinions) Contradict(gists []ledger.Gist) (contradicted bool) {
 	}
 	status := o.c.host.Status()
 	followers := slices.DeleteFunc(slices.Clone(status.Members), func(m replica.Member) bool {
-		return m.Name == status.Name || !m.Voter || !m.Reachable || m.Behind || m.Version < opinionRules
+		return m.Name == status.Name || !m.Voter || !m.Reachable || m.Behind
 	})
 	opinions := make(chan *Opinion, len(followers))
 	for _, m := range followers {

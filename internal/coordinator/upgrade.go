@@ -48,7 +48,7 @@ func (c *Core) raiseRules() (proposed bool) {
 	}
 	c.config.Logger.Info("starting newer rules", "version", version)
 	c.endReign()
-	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: version}}, c.config.Date()), nil)
+	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: version}}, c.Date()), nil)
 	return true
 }
 

@@ -4,7 +4,6 @@ package pool
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -40,35 +39,6 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
 		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
-	}
-}
-
-func TestKnownBug_old_study_forgets_a_deleted_job(t *testing.T) {
-	r, _, floods, _ := studyOfVersion5(t)
-	for _, name := range []string{"dee", "fay", "gus", "hal", "ivy"} {
-		r.enrol(name, "", true)
-		r.compute(floods, 1, "wrong", name)
-	}
-	if r.ledger.Job(floods).Dispute() == nil {
-		t.Fatal("the control has failed: the job is not disputed")
-	}
-	r.does(r.remove(floods))
-	if !slices.Contains(r.reportedAfterUpgrade(), floods) {
-		t.Error("the report does not rest on the disputed job, so it is shown without a notice")
-	}
-}
-
-func TestKnownBug_right_seal_stays_disputed(t *testing.T) {
-	const (
-		seal     = "submit 1\nvote ann 0 right\nvote bob 0 right drawn\nfinish\n"
-		dispute  = "rule RecheckBlocks 2\ntrusted ann bob eve mal\n" + seal + "vote eve 0 wrong drawn owners=4\nvote mal 0 wrong drawn owners=4\n"
-		operator = "ban eve\nban mal\nvouch ann\nrecount\nrecount"
-	)
-	if s := scriptOf(t, dispute+operator); len(s.ledger.DisputedJobs()) > 0 {
-		t.Fatal("the control has failed: a fresh dispute is not lifted")
-	}
-	if s := scriptOf(t, dispute+strings.Repeat(seal, 3)+operator); len(s.ledger.DisputedJobs()) > 0 {
-		t.Error("once newer jobs have taken the room for its votes, its dispute is not lifted")
 	}
 }
 

@@ -166,7 +166,7 @@ func (l *life) checkKeptWork(had holding) {
 			l.t.Fatalf("a stop kept %d of the %d first shards of job %d", kept, had.firstShards, j.ID())
 		}
 	}
-	named := cmp.Or(asked.GetCancel(), asked.GetDelete(), asked.GetStop().GetJob(), asked.GetStopSet().GetSet())
+	named := cmp.Or(asked.GetCancel(), asked.GetDelete(), asked.GetDeleteRuns().GetSet(), asked.GetStop().GetJob(), asked.GetStopSet().GetSet())
 	provedWrong := j.Dispute() != nil || strings.Contains(failure, "outputs changed") || j.Failure() != nil && j.Failure().Shard != nil && j.Failure().GetShard() == 0
 	isOutsideANewGroup := (asked.GetOpenSet() != nil || asked.GetConfigure().GetGroup() != "") && j.State() == schema.State_STATE_CANCELLED && l.ledger.OutsideItsGroup(j) // see [life.checkTerms]
 	if provedWrong || isOutsideANewGroup || named != 0 && (named == j.ID() || named == j.Order().Set || named == l.set && j.Deleted()) {

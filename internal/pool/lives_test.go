@@ -188,6 +188,8 @@ func (l *life) step() {
 		l.miscompile(j, shard)
 	case roll < 72:
 		l.sideWithAFaultyArbiter()
+	case roll < 75 && len(l.ledger.DisputedJobs()) > 0:
+		l.tryToUphold(oneOf(random, l.ledger.DisputedJobs()...))
 	default:
 		l.control(j, shard)
 	}

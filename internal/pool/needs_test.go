@@ -138,7 +138,7 @@ func TestADeletedJobIsNotCheckedOutsideItsStudysGroup(t *testing.T) {
 			case "job":
 				r.does(r.remove(first))
 			case "study":
-				r.does(r.remove(r.set))
+				r.does(r.removeAllRuns())
 			}
 		}
 		if isChecked() {

@@ -81,7 +81,7 @@ func TestAJobThatWasDeletedKeepsToTheGroupThatItsStudyGetsLater(t *testing.T) {
 		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
 		r.reload()
 		r.open(&schema.Set{Kind: study, Group: "insurer"})
-		r.does(r.remove(r.set))
+		r.does(r.removeAllRuns())
 		if r.reload(); r.ledger.GroupOf(r.ledger.Job(reader)) != "insurer" {
 			t.Errorf("the reader of a job that rules %d deleted may be checked outside the group", rules)
 		}

@@ -35,3 +35,18 @@ func TestAnOldReportRestsOnTheDeletedJobsThatCanStillBeDisputed(t *testing.T) {
 		t.Errorf("the report rests on %v, want %d and %d", got, floods, years)
 	}
 }
+
+func TestAnOldReportRestsOnADisputedJobWhoseSetWasErased(t *testing.T) {
+	r, _, floods, _ := studyOfVersion5(t)
+	for _, name := range []string{"dee", "fay", "gus", "hal", "ivy"} {
+		r.enrol(name, "", true)
+		r.compute(floods, 1, "wrong", name)
+	}
+	if r.ledger.Job(floods).Dispute() == nil {
+		t.Fatal("the job is not disputed")
+	}
+	r.does(r.remove(floods))
+	if !slices.Contains(r.reportedAfterUpgrade(), floods) {
+		t.Error("the report does not rest on the disputed job, so it is shown without a notice")
+	}
+}

@@ -116,6 +116,10 @@ func (r *setRig) remove(id uint64) error {
 	return r.apply(&schema.Command{Op: &schema.Command_Delete{Delete: id}}).Err
 }
 
+func (r *setRig) removeAllRuns() error {
+	return r.apply(&schema.Command{Op: &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: r.set}}}).Err
+}
+
 func (r *setRig) pause(id uint64, paused bool) error {
 	change := &schema.Configure{Job: id, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: paused}}
 	return r.apply(&schema.Command{Op: &schema.Command_Configure{Configure: change}}).Err

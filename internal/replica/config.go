@@ -36,6 +36,8 @@ type Config struct {
 	Dir   string
 	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
 	Version uint32
+	// Date, if set, is told to the other members. See [Member.Clock].
+	Date func() time.Time
 	// FS holds Dir. The default is the real file system.
 	FS vfs.FS
 	// TLS is for dialling peers. Without it, they are dialled in the clear.

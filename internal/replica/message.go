@@ -80,6 +80,8 @@ type Hello struct {
 	// Tick is the sender's time. EchoTick is the receiver's, from its last hello, plus the ticks since that came.
 	Tick     int64 `json:"tick,omitempty"`
 	EchoTick int64 `json:"echo_tick,omitempty"`
+	// DateMs is what the sender's clock says, in Unix milliseconds.
+	DateMs int64 `json:"date_ms,omitempty"`
 	// Distance is the sender's round trip to a majority, in ticks and at least 1. It is 0 if that is no reason to have it lead.
 	Distance int64 `json:"distance,omitempty"`
 	// History is the sender's, from where the receiver is known to share it.

@@ -16,6 +16,8 @@ type peer struct {
 	heardAt       int64 // the tick of its last hello, or idle
 	hellos        uint64
 	roundTrip     int64 // in ticks and at least 1, or 0 if unknown
+
+	clock ClockReading
 }
 
 // meet returns the named peer. The address counts only if the peer has none yet.
@@ -113,6 +115,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.FromCopies = n.fromCopies
 	m.Hello.Damage, m.Hello.Claim = n.damage(), n.claim()
 	n.describeLinks(m.Hello, p)
+	n.tellDate(m.Hello)
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}
@@ -164,6 +167,7 @@ func (n *Node) stepHello(m Message) {
 	p.address, p.group, p.stamp, p.hello, p.heardAt = m.Hello.Address, m.Group, m.Stamp, *m.Hello, n.now
 	p.hellos++
 	n.timeRoundTrip(p)
+	n.hearDate(p)
 	if m.Group == n.state.Group && m.Group != 0 && n.sharesHistory(p) {
 		n.learnRoster(m.Hello.Roster)
 		n.fromCopies = n.fromCopies || m.Hello.FromCopies

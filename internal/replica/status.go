@@ -34,6 +34,8 @@ type Member struct {
 	Logged uint64 `json:"-"`
 	// Version is the newest of the machine's rules that it supports, or zero while it is not heard.
 	Version uint32 `json:"version,omitempty"`
+	// Clock is what it last said of the date. It is zero for the reporting member.
+	Clock ClockReading `json:"-"`
 	// Differences counts the times since its start that its state was not the majority's.
 	Differences int `json:"differences,omitempty"`
 	// Damage names what is damaged in its store, if anything.
@@ -89,6 +91,9 @@ func (n *Node) Status() Status {
 		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
 		s.Members[i].Damage = n.damageOf(m.Name).Why
 		n.describe(&s.Members[i])
+		if p != nil {
+			s.Members[i].Clock = p.clock
+		}
 	}
 	leader := n.leaderPeer()
 	if leader != nil {

@@ -1,6 +1,6 @@
 # A cloned disk shares a study
 
-**Found by** a reviewer, a model, in reading [an earlier record](copied-study-still-joins-its-original.md). A part of this bug is open.
+**Found by** a reviewer, a model, in reading [an earlier record](copied-study-still-joins-its-original.md).
 
 **How it shows.** A study's folder on a clone of its whole disk joins the original's set. Deleting either study then deletes both.
 
@@ -21,4 +21,7 @@
 
 **Test.** `TestACloneOnAnotherMachineGetsItsOwnSet`, in `models/flood`. No real clone was mounted, so the rule for a snapshot beside its original has no test.
 
-**What stays open.** A clone still passes for its original in a container, on macOS and Windows, and on a machine with the original's name and id. No rule can mend the last. All that the program can read there is what it would read in the original after a restart. So it must do the same in both, and the original must keep its set. `TestKnownBug_cloned_disk_shares_a_study` shows that. To part such a clone from its original, delete each `set.key` in its results folder before you run it.
+**What that left.** A clone still passes for its original in a container, on macOS and Windows, and on a machine with the original's name and id. No rule can mend the last. All that the program can read there is what it would read in the original after a restart. So it must do the same in both, and the original must keep its set. To part such a clone from its original, delete each `set.key` in its results folder before you run it.
+
+**Second fix** (`ledger/setdeletion.go`). That clones look alike does not mean that a deletion must take both. The pool now refuses to delete a study with jobs of several runs, until the analyst says which: all, those that the latest run does not use, or those that it added. The last two never take a job that the other side has used.
+It costs one more word whenever a study was run twice. `TestDeletingAStudyTakesOnlyTheRunsThatAreNamed`, in `internal/pool`, fails without it.

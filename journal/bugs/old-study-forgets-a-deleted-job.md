@@ -1,7 +1,5 @@
 # An old study forgets a deleted job
 
-A part of this bug is open.
-
 **Found by** a reviewer, a model, in reading [an earlier fix](cancelled-rerun-shows-a-disputed-report.md).
 
 **How it shows.** One job of a finished study was deleted under release 0.6.0. After the upgrade the study reads as if it had never had that job. It is `sealed` if the others are, and a dispute of that job does not withhold its report.
@@ -13,7 +11,10 @@ A report that names the job is withheld all the same, and a flood study's names 
 
 **Cost.** Nothing says whether that job was deleted before the report was written. If so, its dispute withholds a sound report, until that is attached again.
 
-**What stays, and why.** Version 5 erased the set and the place of any other deleted job. A study also could be marked complete with fewer jobs than places. So a study that lost a job, and one that never had it beside a deleted job of no set, left the same records.
-[Taking all such studies for incomplete](upgrade-unseals-a-finished-set.md) failed sound ones. To withhold each report whose analyst ever deleted a disputed job would do likewise.
+**What that left.** Version 5 erased the set and the place of any other deleted job. A study also could be marked complete with fewer jobs than places. So a study that lost a job, and one that never had it beside a deleted job of no set, left the same records.
+[Taking all such studies for incomplete](upgrade-unseals-a-finished-set.md) failed sound ones.
 
-**Tests.** `TestAnOldReportRestsOnTheDeletedJobsThatCanStillBeDisputed` failed without the fix. `TestKnownBug_old_study_forgets_a_deleted_job` is expected to fail. Both are in `internal/pool`.
+**Second fix** (`migrateReports`, in `ledger/setdeletion.go`). Where the record is missing, the pool no longer guesses. Version 7 has such a study's report rest on every disputed job that its analyst has deleted from no known set.
+That can withhold a sound report, until `flood run` attaches it again, which computes nothing anew. A study that lost an undisputed job still reads as sealed, which it was.
+
+**Tests.** `TestAnOldReportRestsOnTheDeletedJobsThatCanStillBeDisputed` failed without the fix. So did `TestAnOldReportRestsOnADisputedJobWhoseSetWasErased`. Both are in `internal/pool`.

@@ -1,6 +1,6 @@
 # A right seal can stay disputed
 
-This bug is open. It is what [an earlier fix](sound-seal-can-still-be-disputed.md) left.
+It was what [an earlier fix](sound-seal-can-still-be-disputed.md) left.
 
 **Found by** a reviewer, a model, in reading that fix's record.
 
@@ -12,7 +12,12 @@ This bug is open. It is what [an earlier fix](sound-seal-can-still-be-disputed.m
 
 **Cause.** A dispute is lifted by counting its contradicted blocks again. `forgetOldestSealed`, in `ledger/archive.go`, drops a disputed job's votes in their turn, and in the other cases nothing marks those blocks.
 
-**What was weighed.** No code was tried. Keeping the votes of every disputed job would let liars fill the coordinators' memory, since nobody need ever lift a dispute. They would have to be stored on disk, with their contradictions, as a screened job's are.
+**What was weighed.** Keeping the votes of every disputed job would let liars fill the coordinators' memory, since nobody need ever lift a dispute. They would have to be stored on disk, with their contradictions, as a screened job's are.
 Earlier releases noted only a job's first contradicted block, so their disputes could be lifted only by checking the whole job again.
 
-**Test.** `TestKnownBug_right_seal_stays_disputed`, in `internal/pool`, is expected to fail. It shows the first case.
+**Fix** (`ledger/uphold.go`). `tidepool job uphold` asks for new evidence in place of the old votes: a job with `vouched = true` that was submitted after the dispute, and has sealed the same hash. That serves all three cases.
+Lifting it as soon as such a job seals was turned down. The vouched machines may share a bug that the dissenters lack, and then any analyst could hide a true dispute by accident. So the operator asks.
+
+**Cost.** The whole job runs once more on the operator's machines. The upheld job loses its votes, so later catches no longer recheck it.
+
+**Tests.** Those in `internal/pool/uphold_test.go`, and the random lives in that package.

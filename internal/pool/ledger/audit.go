@@ -80,6 +80,10 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return "stopped job " + JobName(op.Stop.Job) + stoppedAsJob + JobName(l.outcome.Job)
 	case *schema.Command_Delete:
 		return "deleted " + l.nameOf(op.Delete)
+	case *schema.Command_DeleteRuns:
+		return fmt.Sprintf("deleted %s runs of %s", strings.ToLower(strings.TrimPrefix(op.DeleteRuns.Runs.String(), "RUNS_")), l.nameOf(op.DeleteRuns.Set))
+	case *schema.Command_Uphold:
+		return "upheld the seal of job " + JobName(op.Uphold)
 	case *schema.Command_Seal:
 		return "asked to seal " + l.nameOf(op.Seal)
 	case *schema.Command_OpenSet:

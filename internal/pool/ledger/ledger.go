@@ -194,6 +194,9 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) (out
 func (l *Ledger) apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
+	if l.RulesVersion() >= 7 {
+		l.pool.Date = command.Time
+	}
 	err := l.carryOutOnce(command)
 	l.finishReviews()
 	if l.newDispute {
@@ -328,6 +331,12 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJob(op.Stop.Job, func(j *Job) error { return l.stop(j, op.Stop) })
 	case *schema.Command_Delete:
 		return l.withJobOrSet(op.Delete, l.delete, l.deleteSet)
+	case *schema.Command_DeleteRuns:
+		return l.withJobOrSet(op.DeleteRuns.Set,
+			func(j *Job) error { return refuse("%s is one job, and has no runs to choose from", JobName(j.ID())) },
+			func(s *Set) error { return l.deleteRuns(s, op.DeleteRuns.Runs) })
+	case *schema.Command_Uphold:
+		return l.uphold(op.Uphold)
 	case *schema.Command_Seal:
 		return l.withJobOrSet(op.Seal, l.raiseAssurance, l.sealSet)
 	case *schema.Command_Unpark:

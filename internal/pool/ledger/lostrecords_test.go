@@ -61,7 +61,7 @@ func TestALostJobGetsNoDisputeBackThatTheAuditLogHasLifted(t *testing.T) {
 		earlier, key := j.record.CloneVT(), numberKey(jobKind, j.Serial())
 		earlier.Result, earlier.Dispute = &schema.Result{}, &schema.Verdict{Job: 1, Index: disputedAt}
 		r.store, r.index = r.records, r.pool.Applied
-		r.liftDispute(j)
+		r.liftDispute(j, "it was right")
 		r.records.Delete(key)
 		donors := []donor{func(visit func(key, value []byte)) { visit(key, marshal(earlier)) }}
 		_, err := patchRecords(memoryDraft{r.records}, keyvalue.Gaps{{From: key, To: keyvalue.After(key)}}, donors)

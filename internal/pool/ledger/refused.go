@@ -21,7 +21,7 @@ func (r *Refused) Note(l *Ledger, command *schema.Command, outcome Outcome) {
 	if made := cmp.Or(order.GetId(), set.GetId(), command.GetStop().GetNewId()); made != 0 && outcome.Err != nil {
 		r.Jobs = append(r.Jobs, Loss{made, cmp.Or(order.GetAnalyst(), set.GetAnalyst(), command.Actor)})
 	}
-	ended := cmp.Or(command.GetFinish().GetJob(), command.GetStop().GetJob(), command.GetStopSet().GetSet(), command.GetCancel(), command.GetDelete())
+	ended := cmp.Or(command.GetFinish().GetJob(), command.GetStop().GetJob(), command.GetStopSet().GetSet(), command.GetCancel(), command.GetDelete(), command.GetDeleteRuns().GetSet())
 	if ended == 0 {
 		return
 	}

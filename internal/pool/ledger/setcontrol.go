@@ -157,20 +157,3 @@ func (l *Ledger) sealSet(s *Set) error {
 	}
 	return nil
 }
-
-func (l *Ledger) deleteSet(s *Set) error {
-	jobs := slices.Clone(s.jobs)
-	for _, j := range jobs {
-		if j.Running() {
-			return refuse("%s is running: cancel it first", s.name())
-		}
-		if err := l.checkDeletion(j, s); err != nil {
-			return err
-		}
-	}
-	l.deleteAll(jobs)
-	if !s.dropped {
-		l.dropSet(s)
-	}
-	return nil
-}

@@ -43,6 +43,7 @@ func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 6 && version >= 7 {
 		l.pool.Rules = 7
 		l.dropStamps()
+		l.migrateReports()
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 // Enough wrong machines can dispute a right seal. No vote alone may lift a dispute, or the liars behind a wrong seal would lift theirs.
 // It takes the operator, who can replay the job. Each contradicted block must have all its dissenters banned, and
 // then a quorum for the sealed answer that is more than the old one: a vouched one, or one that overturns the block again.
+// Where the votes are gone, uphold.go has another way.
 
 // A job names up to mostDissenters at a time.
 const mostDissenters = 256
 
-// isDisputedForGood is true of a dispute from before version 6, or by a mender, since nothing marks its blocks.
+// isDisputedForGood is true of a dispute that no votes can lift: one from before version 6, or by a mender, since nothing marks its blocks.
 func (j *Job) isDisputedForGood() bool {
 	return j.Dispute() != nil && j.Dispute().Job == j.ID() && j.record.Contradictions == nil
 }
@@ -68,10 +69,15 @@ func (book *voteBook) vindicateIfUpheld(j *Job, b *block, t tally) {
 		return
 	}
 	j.record.Contradictions = nil
-	for _, marked := range append([]*Job{j}, book.dependantsOf(j)...) {
-		// A seal that has lost its votes meanwhile can no longer be rechecked.
-		if marked.Dispute() != nil && marked.Dispute().Job == j.ID() && (marked.hasVotes() || !marked.hasBeenSealed()) {
-			book.liftDispute(marked)
+	book.vindicate(append([]*Job{j}, book.dependantsOf(j)...), j.ID(), "all who gave another answer are banned")
+}
+
+// vindicate lifts the disputes that some jobs have from one.
+func (book *jobBook) vindicate(jobs []*Job, origin uint64, reason string) {
+	for _, marked := range jobs {
+		// A seal that has lost its votes meanwhile can no longer be rechecked, so it must be upheld itself.
+		if marked.Dispute() != nil && marked.Dispute().Job == origin && (marked.hasVotes() || !marked.hasBeenSealed()) {
+			book.liftDispute(marked, reason)
 		}
 	}
 }
@@ -87,7 +93,7 @@ func (book *workerBook) nameDissenter(all *schema.Contradictions, id uint32) {
 }
 
 // liftDispute leaves the job any other that it has, of its own or from a source.
-func (book *jobBook) liftDispute(j *Job) {
+func (book *jobBook) liftDispute(j *Job, reason string) {
 	j.record.Dispute = nil
 	for _, id := range j.directSources() {
 		if other := book.Job(id).Dispute(); other != nil {
@@ -102,7 +108,7 @@ func (book *jobBook) liftDispute(j *Job) {
 	}
 	book.disputed = unlist(book.disputed, j)
 	book.pool.LastVoid = book.index // the searches of archives have passed it over
-	book.auditJob(j, book.time, fmt.Sprintf("lifted the dispute of job %s of %s: all who gave another answer are banned", JobName(j.ID()), j.record.Order.Analyst))
+	book.auditJob(j, book.time, fmt.Sprintf("lifted the dispute of job %s of %s: %s", JobName(j.ID()), j.record.Order.Analyst, reason))
 }
 
 // Dissenters returns workers whose bans it would take to lift a dispute of the job's own.

@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Runs int32
+
+const (
+	Runs_RUNS_ALL Runs = 0
+	// The jobs that the latest run does not use.
+	Runs_RUNS_EARLIER Runs = 1
+	// The jobs that the latest run has added.
+	Runs_RUNS_LATEST Runs = 2
+)
+
+// Enum value maps for Runs.
+var (
+	Runs_name = map[int32]string{
+		0: "RUNS_ALL",
+		1: "RUNS_EARLIER",
+		2: "RUNS_LATEST",
+	}
+	Runs_value = map[string]int32{
+		"RUNS_ALL":     0,
+		"RUNS_EARLIER": 1,
+		"RUNS_LATEST":  2,
+	}
+)
+
+func (x Runs) Enum() *Runs {
+	p := new(Runs)
+	*p = x
+	return p
+}
+
+func (x Runs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Runs) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[0].Descriptor()
+}
+
+func (Runs) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[0]
+}
+
+func (x Runs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Runs.Descriptor instead.
+func (Runs) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{0}
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unix seconds, set by the leader.
@@ -59,6 +110,8 @@ type Command struct {
 	//	*Command_Configure
 	//	*Command_Cancel
 	//	*Command_Delete
+	//	*Command_DeleteRuns
+	//	*Command_Uphold
 	//	*Command_Seal
 	//	*Command_Unpark
 	//	*Command_Stop
@@ -374,6 +427,24 @@ func (x *Command) GetDelete() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Delete); ok {
 			return x.Delete
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetDeleteRuns() *DeleteRuns {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DeleteRuns); ok {
+			return x.DeleteRuns
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUphold() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Uphold); ok {
+			return x.Uphold
 		}
 	}
 	return 0
@@ -804,6 +875,15 @@ type Command_Delete struct {
 	Delete uint64 `protobuf:"fixed64,15,opt,name=delete,proto3,oneof"`
 }
 
+type Command_DeleteRuns struct {
+	DeleteRuns *DeleteRuns `protobuf:"bytes,940,opt,name=delete_runs,json=deleteRuns,proto3,oneof"`
+}
+
+type Command_Uphold struct {
+	// Lifts the dispute of a job whose result a vouched job has sealed since.
+	Uphold uint64 `protobuf:"fixed64,941,opt,name=uphold,proto3,oneof"`
+}
+
 type Command_Seal struct {
 	// Raises a screening job to standard assurance.
 	Seal uint64 `protobuf:"fixed64,16,opt,name=seal,proto3,oneof"`
@@ -1019,6 +1099,10 @@ func (*Command_Cancel) isCommand_Op() {}
 
 func (*Command_Delete) isCommand_Op() {}
 
+func (*Command_DeleteRuns) isCommand_Op() {}
+
+func (*Command_Uphold) isCommand_Op() {}
+
 func (*Command_Seal) isCommand_Op() {}
 
 func (*Command_Unpark) isCommand_Op() {}
@@ -1155,6 +1239,59 @@ func (x *Origin) GetRefused() bool {
 	return false
 }
 
+// Deletes the jobs of some runs of a study.
+type DeleteRuns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Set           uint64                 `protobuf:"fixed64,1,opt,name=set,proto3" json:"set,omitempty"`
+	Runs          Runs                   `protobuf:"varint,2,opt,name=runs,proto3,enum=tidepool.schema.Runs" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRuns) Reset() {
+	*x = DeleteRuns{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRuns) ProtoMessage() {}
+
+func (x *DeleteRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRuns.ProtoReflect.Descriptor instead.
+func (*DeleteRuns) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeleteRuns) GetSet() uint64 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *DeleteRuns) GetRuns() Runs {
+	if x != nil {
+		return x.Runs
+	}
+	return Runs_RUNS_ALL
+}
+
 // Says that the leader's fault searches can void no more votes, for all that had happened by a log index.
 type Searched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,7 +1303,7 @@ type Searched struct {
 
 func (x *Searched) Reset() {
 	*x = Searched{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1315,7 @@ func (x *Searched) String() string {
 func (*Searched) ProtoMessage() {}
 
 func (x *Searched) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1328,7 @@ func (x *Searched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Searched.ProtoReflect.Descriptor instead.
 func (*Searched) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Searched) GetJob() uint64 {
@@ -1220,7 +1357,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1369,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1382,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -1280,7 +1417,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1429,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1442,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Absence) GetWorker() uint32 {
@@ -1379,7 +1516,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1528,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1541,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1613,7 +1750,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1762,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1775,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -1670,7 +1807,7 @@ type AddCrate struct {
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1819,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1832,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -1742,7 +1879,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1891,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1904,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -1809,7 +1946,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1958,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1971,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -1863,7 +2000,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2012,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2025,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -1930,7 +2067,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2079,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2092,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -1986,7 +2123,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2135,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2148,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2060,7 +2197,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2209,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2222,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2115,7 +2252,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2264,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2277,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2176,7 +2313,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2325,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2338,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2235,7 +2372,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2384,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2397,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2294,7 +2431,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2443,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2456,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2375,7 +2512,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2524,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2537,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2428,7 +2565,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2577,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2590,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2491,7 +2628,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2640,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2653,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -2559,7 +2696,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2708,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2721,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -2617,7 +2754,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2766,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2779,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -2692,7 +2829,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2841,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2854,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -2787,7 +2924,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2936,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2949,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -2861,7 +2998,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3010,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3023,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -2922,7 +3059,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3071,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3084,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -2984,7 +3121,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3133,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3146,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3044,7 +3181,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3193,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3206,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3096,7 +3233,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3245,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3258,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3157,7 +3294,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3306,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3319,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3253,7 +3390,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3402,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3415,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3348,7 +3485,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3497,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3510,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3461,7 +3598,7 @@ type Upheld struct {
 
 func (x *Upheld) Reset() {
 	*x = Upheld{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3610,7 @@ func (x *Upheld) String() string {
 func (*Upheld) ProtoMessage() {}
 
 func (x *Upheld) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3623,7 @@ func (x *Upheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upheld.ProtoReflect.Descriptor instead.
 func (*Upheld) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Upheld) GetSpan() uint64 {
@@ -3531,7 +3668,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3680,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3693,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3604,7 +3741,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3753,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3766,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Erased) GetObjects() []*Object {
@@ -3651,7 +3788,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3800,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3813,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3714,7 +3851,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3863,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3876,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3775,7 +3912,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3924,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3937,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -3837,7 +3974,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3986,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3999,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3883,7 +4020,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfe\x15\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xda\x16\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -3915,7 +4052,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06submit\x18\f \x01(\v2\x17.tidepool.schema.SubmitH\x00R\x06submit\x12:\n" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
-	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12\x14\n" +
+	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12?\n" +
+	"\vdelete_runs\x18\xac\a \x01(\v2\x1b.tidepool.schema.DeleteRunsH\x00R\n" +
+	"deleteRuns\x12\x19\n" +
+	"\x06uphold\x18\xad\a \x01(\x06H\x00R\x06uphold\x12\x14\n" +
 	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12\x19\n" +
 	"\x06unpark\x18\xbc\x05 \x01(\x06H\x00R\x06unpark\x12+\n" +
 	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x126\n" +
@@ -3962,7 +4102,11 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"6\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"I\n" +
+	"\n" +
+	"DeleteRuns\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\x06R\x03set\x12)\n" +
+	"\x04runs\x18\x02 \x01(\x0e2\x15.tidepool.schema.RunsR\x04runs\"6\n" +
 	"\bSearched\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\x8a\x01\n" +
@@ -4170,7 +4314,11 @@ const file_command_proto_rawDesc = "" +
 	"\x04jobs\x18\x03 \x03(\x06R\x04jobs\"?\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
-	"\fretired_keys\x18\x02 \x01(\rR\vretiredKeysB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\fretired_keys\x18\x02 \x01(\rR\vretiredKeys*7\n" +
+	"\x04Runs\x12\f\n" +
+	"\bRUNS_ALL\x10\x00\x12\x10\n" +
+	"\fRUNS_EARLIER\x10\x01\x12\x0f\n" +
+	"\vRUNS_LATEST\x10\x02B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -4184,141 +4332,146 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_command_proto_goTypes = []any{
-	(*Command)(nil),       // 0: tidepool.schema.Command
-	(*Origin)(nil),        // 1: tidepool.schema.Origin
-	(*Searched)(nil),      // 2: tidepool.schema.Searched
-	(*Votes)(nil),         // 3: tidepool.schema.Votes
-	(*Absence)(nil),       // 4: tidepool.schema.Absence
-	(*Vote)(nil),          // 5: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 6: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 7: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 8: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 9: tidepool.schema.Tail
-	(*Part)(nil),          // 10: tidepool.schema.Part
-	(*Folds)(nil),         // 11: tidepool.schema.Folds
-	(*Fold)(nil),          // 12: tidepool.schema.Fold
-	(*Witness)(nil),       // 13: tidepool.schema.Witness
-	(*Merges)(nil),        // 14: tidepool.schema.Merges
-	(*Merge)(nil),         // 15: tidepool.schema.Merge
-	(*Lose)(nil),          // 16: tidepool.schema.Lose
-	(*Finish)(nil),        // 17: tidepool.schema.Finish
-	(*Fail)(nil),          // 18: tidepool.schema.Fail
-	(*Chunk)(nil),         // 19: tidepool.schema.Chunk
-	(*Submit)(nil),        // 20: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 21: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 22: tidepool.schema.StopSet
-	(*Configure)(nil),     // 23: tidepool.schema.Configure
-	(*Stop)(nil),          // 24: tidepool.schema.Stop
-	(*Enrol)(nil),         // 25: tidepool.schema.Enrol
-	(*Ban)(nil),           // 26: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 27: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 28: tidepool.schema.Leave
-	(*Vouch)(nil),         // 29: tidepool.schema.Vouch
-	(*Close)(nil),         // 30: tidepool.schema.Close
-	(*Recall)(nil),        // 31: tidepool.schema.Recall
-	(*Checked)(nil),       // 32: tidepool.schema.Checked
-	(*Upheld)(nil),        // 33: tidepool.schema.Upheld
-	(*Dissent)(nil),       // 34: tidepool.schema.Dissent
-	(*Erased)(nil),        // 35: tidepool.schema.Erased
-	(*Found)(nil),         // 36: tidepool.schema.Found
-	(*Trim)(nil),          // 37: tidepool.schema.Trim
-	(*Rescue)(nil),        // 38: tidepool.schema.Rescue
-	(*Fork)(nil),          // 39: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 40: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 41: tidepool.schema.Blob
-	(*Pack)(nil),          // 42: tidepool.schema.Pack
-	(*Account)(nil),       // 43: tidepool.schema.Account
-	(*Invitation)(nil),    // 44: tidepool.schema.Invitation
-	(*Carried)(nil),       // 45: tidepool.schema.Carried
-	(*Failure)(nil),       // 46: tidepool.schema.Failure
-	(*Object)(nil),        // 47: tidepool.schema.Object
-	(*Subtree)(nil),       // 48: tidepool.schema.Subtree
-	(*Result)(nil),        // 49: tidepool.schema.Result
-	(*Order)(nil),         // 50: tidepool.schema.Order
-	(*Settings)(nil),      // 51: tidepool.schema.Settings
-	(*Set)(nil),           // 52: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 53: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 54: tidepool.schema.CheckKind
+	(Runs)(0),             // 0: tidepool.schema.Runs
+	(*Command)(nil),       // 1: tidepool.schema.Command
+	(*Origin)(nil),        // 2: tidepool.schema.Origin
+	(*DeleteRuns)(nil),    // 3: tidepool.schema.DeleteRuns
+	(*Searched)(nil),      // 4: tidepool.schema.Searched
+	(*Votes)(nil),         // 5: tidepool.schema.Votes
+	(*Absence)(nil),       // 6: tidepool.schema.Absence
+	(*Vote)(nil),          // 7: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 8: tidepool.schema.AddBatch
+	(*AddCrate)(nil),      // 9: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 10: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 11: tidepool.schema.Tail
+	(*Part)(nil),          // 12: tidepool.schema.Part
+	(*Folds)(nil),         // 13: tidepool.schema.Folds
+	(*Fold)(nil),          // 14: tidepool.schema.Fold
+	(*Witness)(nil),       // 15: tidepool.schema.Witness
+	(*Merges)(nil),        // 16: tidepool.schema.Merges
+	(*Merge)(nil),         // 17: tidepool.schema.Merge
+	(*Lose)(nil),          // 18: tidepool.schema.Lose
+	(*Finish)(nil),        // 19: tidepool.schema.Finish
+	(*Fail)(nil),          // 20: tidepool.schema.Fail
+	(*Chunk)(nil),         // 21: tidepool.schema.Chunk
+	(*Submit)(nil),        // 22: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 23: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 24: tidepool.schema.StopSet
+	(*Configure)(nil),     // 25: tidepool.schema.Configure
+	(*Stop)(nil),          // 26: tidepool.schema.Stop
+	(*Enrol)(nil),         // 27: tidepool.schema.Enrol
+	(*Ban)(nil),           // 28: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 29: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 30: tidepool.schema.Leave
+	(*Vouch)(nil),         // 31: tidepool.schema.Vouch
+	(*Close)(nil),         // 32: tidepool.schema.Close
+	(*Recall)(nil),        // 33: tidepool.schema.Recall
+	(*Checked)(nil),       // 34: tidepool.schema.Checked
+	(*Upheld)(nil),        // 35: tidepool.schema.Upheld
+	(*Dissent)(nil),       // 36: tidepool.schema.Dissent
+	(*Erased)(nil),        // 37: tidepool.schema.Erased
+	(*Found)(nil),         // 38: tidepool.schema.Found
+	(*Trim)(nil),          // 39: tidepool.schema.Trim
+	(*Rescue)(nil),        // 40: tidepool.schema.Rescue
+	(*Fork)(nil),          // 41: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 42: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 43: tidepool.schema.Blob
+	(*Pack)(nil),          // 44: tidepool.schema.Pack
+	(*Account)(nil),       // 45: tidepool.schema.Account
+	(*Invitation)(nil),    // 46: tidepool.schema.Invitation
+	(*Carried)(nil),       // 47: tidepool.schema.Carried
+	(*Failure)(nil),       // 48: tidepool.schema.Failure
+	(*Object)(nil),        // 49: tidepool.schema.Object
+	(*Subtree)(nil),       // 50: tidepool.schema.Subtree
+	(*Result)(nil),        // 51: tidepool.schema.Result
+	(*Order)(nil),         // 52: tidepool.schema.Order
+	(*Settings)(nil),      // 53: tidepool.schema.Settings
+	(*Set)(nil),           // 54: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 55: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 56: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
-	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	39, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
-	3,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	10, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	11, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	17, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	18, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	30, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	14, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	16, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	40, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	6,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	7,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	8,  // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
-	2,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	19, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	41, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	42, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	37, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	38, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	20, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	23, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	24, // 22: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	21, // 23: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	22, // 24: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	25, // 25: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	43, // 26: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	44, // 27: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	26, // 28: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	27, // 29: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	29, // 30: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	28, // 31: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	36, // 32: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	31, // 33: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	32, // 34: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	35, // 35: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
-	45, // 36: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	43, // 37: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
-	5,  // 38: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	4,  // 39: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	46, // 40: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	9,  // 41: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	47, // 42: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	47, // 43: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	47, // 44: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	48, // 45: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	12, // 46: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	9,  // 47: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	13, // 48: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	15, // 49: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	48, // 50: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	13, // 51: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	48, // 52: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	49, // 53: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	9,  // 54: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	13, // 55: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	46, // 56: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	50, // 57: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	51, // 58: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	52, // 59: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	24, // 60: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	51, // 61: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	53, // 62: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	54, // 63: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	34, // 64: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	33, // 65: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	5,  // 66: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	47, // 67: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
-	43, // 68: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	42, // 69: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	42, // 70: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	2,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
+	41, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	5,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	12, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	13, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	19, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	20, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	32, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	16, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	18, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	42, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	8,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	9,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	10, // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	4,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
+	21, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	43, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	44, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	39, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	40, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	22, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	25, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	3,  // 22: tidepool.schema.Command.delete_runs:type_name -> tidepool.schema.DeleteRuns
+	26, // 23: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	23, // 24: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	24, // 25: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	27, // 26: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	45, // 27: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	46, // 28: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	28, // 29: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	29, // 30: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	31, // 31: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	30, // 32: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	38, // 33: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	33, // 34: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	34, // 35: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	37, // 36: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
+	47, // 37: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	45, // 38: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	0,  // 39: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
+	7,  // 40: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	6,  // 41: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	48, // 42: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	11, // 43: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	49, // 44: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	49, // 45: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	49, // 46: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	50, // 47: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	14, // 48: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	11, // 49: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	15, // 50: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	17, // 51: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	50, // 52: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	15, // 53: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	50, // 54: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	51, // 55: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	11, // 56: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	15, // 57: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	48, // 58: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	52, // 59: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	53, // 60: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	54, // 61: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	26, // 62: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	53, // 63: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	55, // 64: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	56, // 65: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	36, // 66: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	35, // 67: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	7,  // 68: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	49, // 69: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
+	45, // 70: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	44, // 71: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	44, // 72: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4351,6 +4504,8 @@ func file_command_proto_init() {
 		(*Command_Configure)(nil),
 		(*Command_Cancel)(nil),
 		(*Command_Delete)(nil),
+		(*Command_DeleteRuns)(nil),
+		(*Command_Uphold)(nil),
 		(*Command_Seal)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Stop)(nil),
@@ -4388,19 +4543,20 @@ func file_command_proto_init() {
 		(*Command_EndRights)(nil),
 		(*Command_Confirm)(nil),
 	}
-	file_command_proto_msgTypes[5].OneofWrappers = []any{}
+	file_command_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   40,
+			NumEnums:      1,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_command_proto_goTypes,
 		DependencyIndexes: file_command_proto_depIdxs,
+		EnumInfos:         file_command_proto_enumTypes,
 		MessageInfos:      file_command_proto_msgTypes,
 	}.Build()
 	File_command_proto = out.File

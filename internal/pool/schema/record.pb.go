@@ -351,6 +351,8 @@ type Pool struct {
 	EngineFaults []*EngineFault `protobuf:"bytes,230,rep,name=engine_faults,json=engineFaults,proto3" json:"engine_faults,omitempty"`
 	// The operator has said that idle machines are not to check sealed jobs.
 	ChecksOff bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
+	// From version 7 on: the time of the last command.
+	Date int64 `protobuf:"varint,940,opt,name=date,proto3" json:"date,omitempty"`
 	// The sum of the owners' trusted workers.
 	TrustedWorkers uint32 `protobuf:"varint,340,opt,name=trusted_workers,json=trustedWorkers,proto3" json:"trusted_workers,omitempty"`
 	// The sealed jobs from this serial on have yet to hear of the newest engine fault. It is zero if none has.
@@ -641,6 +643,13 @@ func (x *Pool) GetChecksOff() bool {
 		return x.ChecksOff
 	}
 	return false
+}
+
+func (x *Pool) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
 }
 
 func (x *Pool) GetTrustedWorkers() uint32 {
@@ -5772,7 +5781,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xb4\v\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xc9\v\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5818,7 +5827,8 @@ const file_record_proto_rawDesc = "" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
-	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12(\n" +
+	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12\x13\n" +
+	"\x04date\x18\xac\a \x01(\x03R\x04date\x12(\n" +
 	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12!\n" +
 	"\fnext_to_warn\x18\xa4\x03 \x01(\x04R\n" +
 	"nextToWarn\x12 \n" +

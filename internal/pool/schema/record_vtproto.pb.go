@@ -50,6 +50,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.Carried = m.Carried.CloneVT()
 	r.LastVoid = m.LastVoid
 	r.ChecksOff = m.ChecksOff
+	r.Date = m.Date
 	r.TrustedWorkers = m.TrustedWorkers
 	r.NextToWarn = m.NextToWarn
 	if rhs := m.Secret; rhs != nil {
@@ -1741,6 +1742,13 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Date != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Date))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Restoring {
 		i--
@@ -7175,6 +7183,9 @@ func (m *Pool) SizeVT() (n int) {
 	if m.Restoring {
 		n += 3
 	}
+	if m.Date != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Date))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10321,6 +10332,25 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restoring = bool(v != 0)
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
+			}
+			m.Date = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Date |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24077,6 +24107,25 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restoring = bool(v != 0)
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
+			}
+			m.Date = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Date |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
