@@ -4,3 +4,56 @@
 
 Where does the time of the main job go at its full size, before any of this release's speed work? The run is `tidelab bench field --jobs 3`: 2,000,000 shards on 40,000 real agents.
 It needs 32 cores that do nothing else, and about 20 GB of memory. One such machine is the smallest set-up that can answer.
+
+## The main job before the speed work
+
+Commit 63e8f5b5 ran it once, with seed 1, on a virtual machine of 32 EPYC cores and 62 GiB. That held three coordinators, four gateways and the whole fleet. Its dispatcher is that of 0.7.0. All three results equalled their replays.
+The machine's host took about a tenth of its time in one sample, and its load was between 39 and 59, so the requests' tails are partly the machine's.
+
+The *limit* is the time for two runs of every shard, which is the least that a seal needs, if no slot ever idles. The job is 20.0 million seconds of work, and the fleet offers 203,400 seconds in each second. So one pass takes 98.3 s.
+
+| Seconds | First job | Third job |
+|---|---|---|
+| **Wall time** | **328.2** | **276.7** |
+| **Limit** | **196.5** | **196.7** |
+| Wall time ÷ limit | 1.67 | 1.41 |
+| Stretch | 3.34 | 2.81 |
+| Runs a shard, and with the later checks | 2.86, 2.92 | 2.18, with its checks still to come |
+| **When half, 90% and all of the shards had** | | |
+| their first lease | 110, 183, 243 | 91, 152, 191 |
+| their first vote | 124, 193, 285 | 101, 161, 220 |
+| their second vote | 197, 278, 314 | 173, 225, 250 |
+| been accepted | 227, 289, 328 | 175, 228, 261 |
+| When half, 90% and all of the machines had finished | 297, 301, 328 | 236, 239, 277 |
+| **The long tail,** from 90% of the machines to the seal | **27.6** | **37.3** |
+| **Requests: the typical one, and the slowest 1%** | | |
+| the submission (there is one) | 0.081 | 0.031 |
+| `status` | 0.005, 0.070 | 0.004, 0.028 |
+| a vote's confirmation | 0.047, 3.9 | 0.039, 0.22 |
+| a free slot's wait for a lease | 0.000, 6.2 | 0.000, 20.8 |
+| **The slots' time up to 90% accepted, in %** | | |
+| computing | 97.1 | 93.0 |
+| adding up and on disk; sending and fetching | 0.0; 0.0 | 0.0; 0.0 |
+| stalled or cut off | 0.3 | 0.4 |
+| waiting for a confirmation | 0.2 | 0.0 |
+| waiting for a lease | 2.4 | 6.6 |
+| The leader's lock was held, in % | 61 | 60 |
+| Cores of the coordinators, gateways and fleet | 2.8, 4.6, 8.6 | 3.0, 4.9, 8.9 |
+| **What the last 1% of the shards spent their time on; and the very last** | | |
+| waiting for their first lease | 154; 120 | 109; 153 |
+| runs of the usual length | 10.8; 30.0 | 9.4; 18.1 |
+| a costly shard or block | 0.8; 36.2 | 0.5; 17.9 |
+| a slow machine | 4.1; 1.5 | 2.4; 26.4 |
+| queued on a machine | 4.7; 18.6 | 3.5; 5.9 |
+| a volunteer's pause | 3.4; 41.5 | 2.7; 20.0 |
+| a stall or a departure | 0.4; 0.0 | 0.3; 20.0 |
+| waiting for a confirmer | 122; 80 | 111; 0.1 |
+
+The second job took 297.1 s, a stretch of 3.02 at 2.34 runs a shard, and 53 s from 99% to its seal.
+
+## What it says
+
+- **In the first job the machines are busy, so they need less to do.** Third votes are 85 s of the 132 s over the limit.
+- **In the third it is the tail.** Of the 80 s over the limit, 37 are the tail, 18 are third votes, and about 15 are slots that wait for a lease. The last shard was a costly one that met a slow machine, a pause and a stall in turn. The seal then came 15 s after the last shard was accepted.
+- **Confirmations are put off.** Half of the shards have a first vote at 101 s, and a second only at 173 s. The last 1% waited 111 s for a confirmer, so whatever goes wrong with them goes wrong at the end.
+- The servers are not the limit of this job, though the leader's lock is held 60% of the time at 15,000 votes a second.
