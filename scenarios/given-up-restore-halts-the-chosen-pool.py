@@ -22,9 +22,10 @@ for who in new_operator, new_analyst, old_operator, old_analyst:  # each on a la
     who.setting["HOME"] = str(WORK / who.name)
 HOST = "--config", etc("c4"), "--data", data("c4")
 start("g2")
-new_operator.must("restore", "first.backup", "--replace-pool", *HOST)
+new_operator.restore("first.backup", "--replace-pool", *HOST)
 start("c4")
 new_operator.insist("recover", *HOST)
+new_analyst.use(new_operator.fetch("POST", "/accounts/analyst/token")["token"])
 new_analyst.fetch("GET", "/jobs")
 if CONTROL:
     start("c1", "g1")
