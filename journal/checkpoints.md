@@ -55,7 +55,7 @@ A plain run cannot be turned into a resumable one, and no contract says how long
 
 Only the last was built, since its worst case is small. Two things make it rare. The pool tells agents once it has a hint or one answer, so whoever confirms a block starts in the right form. And an agent remembers the kernel for a day.
 
-The first save comes after 5 s, and later ones ever further apart, so a machine that is killed often still gets on. A save clears the lease's count of deaths, or eight kills would blame the shard.
+The first save comes after 2 s, and later ones ever further apart, so a machine that is killed often still gets on. A save clears the lease's count of deaths, or eight kills would blame the shard.
 A finished shard's result is kept too, or a block of several long shards could never end. The time in a checkpoint counts towards the time-out, or an endless shard would outlive every restart.
 
 ## Trust
@@ -71,6 +71,27 @@ All agents share this rewrite, on both engines, so a fault in it could be confir
 `pauseByCount` makes a module pause at every second poll, which no timer could. It runs on the generated modules that test admission, and under the fuzzer. Kernels in C, Go and Python are stopped by timer in the confined child.
 
 The test of the saved files and descriptors makes random calls on two systems, of which one is saved and restored again and again. A second test only counts fields, and cannot tell whether a new one is saved. The first missed version 4's `mayBeCurrent` until it drew the contract's version too, and asked for folders' status.
+
+## On real agents
+
+These are single runs of `tidelab bench restarts` on three cores of a busy machine. The ratio is the time to the seal ÷ the least that the uptime allows, and the aim was 1.3. The unbroken shard is timed afterwards, so a drift of the machine's speed moves the ratio either way.
+
+| Agents | On, off | Kills | Code | Result |
+|---|---|---|---|---|
+| 3 | 20 s, 5 s | 12 of 32 | first | Sealed in 268 s, a ratio of 1.13 |
+| 4 | 15 s, 10 s | three in four | first | The first checkpoint came after 86 s. After 240 s the best run had 47 s of its 75. We stopped it. |
+| 4 | 15 s, 10 s | three in four | final | The first checkpoint came within 30 s. The best run then gained about 11 s in each life of 15, which would miss the aim. We stopped it. |
+| 3 | 20 s, 5 s | all 31 | final | Sealed in 265 s, a ratio of 1.03 |
+
+The second row showed what we had missed. An agent learnt that a shard is long only from ten unbroken seconds, and one that was drawn late in its life never had them. So a job's first shard now leaves a note after 2 s, and a start that finds one takes the resumable form at once. We also weighed having the leader call any job long that has had no answer for 10 s. That would make small jobs on a busy pool compile twice, so it was not built.
+
+The final code also saves after a fifth more of the time since the start, where the first waited for half more, and at least 5 s. A kill thus loses at most a sixth of a life, and not a third. That change was not timed by itself. What is left in the third row is mostly the start of the agent and the work since the last save, on four agents that shared three cores. Neither matters once a machine stays on for minutes.
+
+The pool draws another machine for a shard whose first is off, and takes the first one's lease back when it returns. So with spare machines, several run the same long shard side by side. That costs their time.
+
+## The time-out
+
+Its default was an hour, which failed any sound shard of several. A limit that follows the job's typical shard would still fail its rare long one, and a new job has no typical shard. So the default is a day. An endless shard now holds a slot of up to five owners for that long, unless its analyst sets less.
 
 ## A deleted job
 
