@@ -37,7 +37,9 @@ type Config struct {
 	KeeperTLS *tls.Config
 	// Bucket, if set, holds bulk data in place of the coordinators' disks.
 	Bucket *objects.BucketConfig
-	Logger *slog.Logger
+	// SpeedUp is [dispatch.Tuning.SpeedUp].
+	SpeedUp float64
+	Logger  *slog.Logger
 }
 
 // A Coordinator runs a [Core] on a real disk, clock and network. It is safe for concurrent use.
@@ -79,8 +81,10 @@ func Open(config Config) (*Coordinator, error) {
 	if config.Bucket != nil {
 		shelf, batching = "", Batching{} // a bucket is too slow to give values one by one
 	}
+	tuning := dispatch.DefaultTuning()
+	tuning.SpeedUp = config.SpeedUp
 	c.core = NewCore(CoreConfig{
-		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
+		Rules: ledger.DefaultRules(), Tuning: tuning,
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,

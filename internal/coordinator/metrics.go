@@ -84,6 +84,7 @@ func (m *metrics) collectState(s *samples) {
 		l, dispatcher, notLeading := m.c.core.Leader()
 		s.flag("coordinator_leading", "1 on the coordinator that leads.", notLeading == nil)
 		s.flag("halted", "1 if the pool has stopped because it was rolled back.", m.c.core.ledger.Pool().Halted != "")
+		s.flag("sped_up", "1 if a benchmark has shortened the waits in the rules.", m.c.core.config.Tuning.SpeedUp > 1)
 		s.gauge("rules_version", "The version of the rules in force.", int(m.c.core.ledger.RulesVersion()))
 		if notLeading != nil {
 			return

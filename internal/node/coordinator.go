@@ -34,6 +34,10 @@ func (s *server) startCoordinator() error {
 	if err = cmp.Or(err, s.config.checkNoDrill()); err != nil {
 		return err
 	}
+	speedUp, err := speedUpOfRules()
+	if err != nil {
+		return err
+	}
 	member := s.config.replica(s.log)
 	member.TLS = identity.DialTLS()
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
@@ -50,7 +54,7 @@ func (s *server) startCoordinator() error {
 	member.Tally = tally
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
-		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(),
+		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(), SpeedUp: speedUp,
 	})
 	if err != nil {
 		tally.Close()

@@ -99,7 +99,7 @@ func (d *Dispatcher) sendChecks(a *agent) {
 		}
 		return c.round.ended
 	})
-	booked, isQuiet := 0, len(a.held)+len(a.owed)+len(a.uncounted) == 0 && d.now >= a.leasedAt+quietSeconds && !d.checking.paused
+	booked, isQuiet := 0, len(a.held)+len(a.owed)+len(a.uncounted) == 0 && d.now >= a.leasedAt+d.tuning.spedUp(quietSeconds) && !d.checking.paused
 	for _, c := range a.checks {
 		fits := isQuiet && booked <= a.Slots() || c.firm && booked < firmPerSlot*a.Slots() && !a.hasLease(c.round.id, c.Span)
 		if !c.sent && !fits {
@@ -199,16 +199,16 @@ func (d *Dispatcher) visitCheck(c *check) {
 
 func (d *Dispatcher) isOverdue(c *check) bool {
 	if c.firm {
-		return d.now >= c.agent.stoppedAt+max(leastCheckPatience, c.work()) ||
-			d.now >= max(c.drawnAt.real, c.agent.checkedAt.real)+c.patience()+checkPatience*c.behind
+		return d.now >= c.agent.stoppedAt+max(d.tuning.spedUp(leastCheckPatience), c.work()) ||
+			d.now >= max(c.drawnAt.real, c.agent.checkedAt.real)+d.patienceWith(c)+checkPatience*c.behind
 	}
-	return d.checking.clock >= max(c.drawnAt.idle, c.agent.checkedAt.idle)+c.patience()
+	return d.checking.clock >= max(c.drawnAt.idle, c.agent.checkedAt.idle)+d.patienceWith(c)
 }
 
-func (c *check) patience() float64 {
-	least := float64(leastCheckPatience)
+func (d *Dispatcher) patienceWith(c *check) float64 {
+	least := d.tuning.spedUp(leastCheckPatience)
 	if c.round.heavy {
-		least = heavyCheckPatience
+		least = d.tuning.spedUp(heavyCheckPatience)
 	}
 	return max(least, checkPatience*c.work()/c.agent.timedSpeed/float64(c.agent.widthOf(c.Span))) * math.Exp2(float64(c.checkers-1))
 }

@@ -46,7 +46,9 @@ func (s *checking) purseFor(group string, kind schema.CheckKind) *purse {
 	return s.purses[len(s.purses)-1]
 }
 
-func (d *Dispatcher) catchesUp() bool { return d.checking.leftFor >= d.tuning.LongestCheckWait }
+func (d *Dispatcher) catchesUp() bool {
+	return d.checking.leftFor >= d.tuning.spedUp(d.tuning.LongestCheckWait)
+}
 
 // isBehindWithChecks reports whether an agent should start no fresh block. By taking turns with leases, checks get only about half of its time.
 func (d *Dispatcher) isBehindWithChecks(a *agent) bool {
@@ -69,13 +71,15 @@ func payerOf(kind schema.CheckKind) schema.CheckKind {
 	return kind
 }
 
-func (d *Dispatcher) checksAreOverdue() bool { return d.checking.leftFor >= checkGrace }
+func (d *Dispatcher) checksAreOverdue() bool {
+	return d.checking.leftFor >= d.tuning.spedUp(checkGrace)
+}
 
 // takeOverWait goes on counting from the seals that earlier leaders left unchecked. It takes the date, in Unix seconds.
 func (d *Dispatcher) takeOverWait(date int64) {
 	s, jobs := &d.checking, d.ledger.JobsToCheck(math.MaxUint64, mostRounds)
 	if s.tookOverOn = date; len(jobs) == mostRounds { // the oldest may be far behind these
-		s.leftFor = checkGrace
+		s.leftFor = d.tuning.spedUp(checkGrace)
 	}
 	s.inheritWait(jobs)
 }

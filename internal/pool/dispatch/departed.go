@@ -40,14 +40,14 @@ func (d *Dispatcher) forgetDeparted() {
 		}))
 	}
 	for range forgottenPerTick {
-		if len(d.departures) == 0 || d.now < d.departures[0].at+forgetAfter {
+		if len(d.departures) == 0 || d.now < d.departures[0].at+d.tuning.spedUp(forgetAfter) {
 			return
 		}
 		a := d.departures[0].agent
 		d.departures[0], d.departures, a.isListedAsGone = departure{}, d.departures[1:], false
 		switch isAwaited := len(a.held)+len(a.owed)+len(a.uncounted)+len(a.checks) > 0 || a.Vouched(); {
 		case a.Connected():
-		case isAwaited || d.now < a.stoppedAt+forgetAfter:
+		case isAwaited || d.now < a.stoppedAt+d.tuning.spedUp(forgetAfter):
 			d.noteDeparture(a)
 		default:
 			d.agents[a.ID()] = nil

@@ -105,9 +105,10 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		sampler: rand.New(rand.NewPCG(1, 1)), pace: newPace(tuning.VotesPerSecond),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lackFiles: map[uint64]bool{}, queue: newQueue(),
-		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
+		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: tuning.spedUp(60)}},
 	}
 	d.referee = trust.New(l, d.random, func() float64 { return d.now })
+	d.referee.SpeedUp(tuning.SpeedUp)
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)

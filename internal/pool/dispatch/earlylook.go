@@ -30,7 +30,7 @@ func (d *Dispatcher) planEarlyLook(w *work) {
 	if !e.planned && o.horizon != never && w.uncut.shards > 0 && w.uncut.next() >= end {
 		e.planned = true
 		patience := earlyPatience * o.horizon
-		if o.horizon >= stoppableSeconds && patience >= earlyHurry*o.shardTime {
+		if o.horizon >= d.tuning.spedUp(stoppableSeconds) && patience >= earlyHurry*o.shardTime {
 			e.end, e.dueAt, e.expiresAt = end, d.now+patience, d.now+2*patience
 		}
 	}

@@ -71,12 +71,12 @@ const (
 
 func (d *Dispatcher) fundSearches(seconds float64) {
 	rate := d.tuning.SearchShare * d.everyone.census.capacity
-	d.searchFunds = min(d.searchFunds+rate*seconds, rate*longestSaving)
+	d.searchFunds = min(d.searchFunds+rate*seconds, rate*d.tuning.spedUp(longestSaving))
 }
 
 // searchCredit returns what the job's remaining time will add to the funds.
 func (d *Dispatcher) searchCredit(w *work) float64 {
-	return d.tuning.SearchShare * w.roster.census.capacity * min(w.outlook.horizon, longestSaving)
+	return d.tuning.SearchShare * w.roster.census.capacity * min(w.outlook.horizon, d.tuning.spedUp(longestSaving))
 }
 
 func (d *Dispatcher) isExposed(w *ledger.Worker) bool {

@@ -65,7 +65,7 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 	for _, other := range t.leases {
 		switch {
 		case !other.late || other == l:
-		case expected == 0 && patience >= maxBlindPatience:
+		case expected == 0 && patience >= d.tuning.spedUp(maxBlindPatience):
 			patience *= blindBackOff
 		case other.agent.stoppedAt == never:
 			patience *= 2
@@ -77,14 +77,16 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 // blindPatience goes by the job's hint, or else by whatever times it has had, though they are too few for a mean.
 // With neither, silence on many blocks shows that they are long, but on a few it shows nothing.
 func (t *task) blindPatience(a *agent) float64 {
+	tuning := t.work.tuning
+	least, most := tuning.spedUp(minBlindPatience), tuning.spedUp(maxBlindPatience)
 	switch w := t.work; {
 	case w.costs.hint > 0:
 		work := max(w.costs.hint, w.costs.all.value) * float64(t.span.Size()) * t.slowdown()
-		return max(minBlindPatience, min(unknownSlack*work*t.serialShare(a.Slots())/a.timedSpeed, maxHintedPatience))
+		return max(least, min(unknownSlack*work*t.serialShare(a.Slots())/a.timedSpeed, tuning.spedUp(maxHintedPatience)))
 	case w.costs.all.count == 0 && !w.nearlyEmpty():
-		return maxBlindPatience
+		return most
 	default:
-		return max(minBlindPatience, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
+		return max(least, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, most))
 	}
 }
 

@@ -44,7 +44,7 @@ func (d *Dispatcher) assess(w *work) {
 
 	switch {
 	case w.job.Sealed() && !d.ledger.Awaited(w.job):
-		o.horizon = recheckHorizon
+		o.horizon = d.tuning.spedUp(recheckHorizon)
 	case cost > 0 && w.failsAt() < math.MaxUint64 && !w.hasFreshWork():
 		o.horizon = 0 // all that it waits for is the few blocks before the failure
 	case cost == 0 || o.capacity == 0:

@@ -58,9 +58,9 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
 	w := l.task.work
 	if b := w.job.Block(l.span); !d.ledger.Leads(b, v) && (b.Winner() == nil || !b.WonBy(v)) {
-		a, rest := l.agent, float64(probationRest)
+		a, rest := l.agent, d.tuning.spedUp(probationRest)
 		if len(w.waiting) > 0 && (w.job.Strict() || w.job.Order().Vouched && a.Vouched()) {
-			rest = min(rest, math.Exp2(float64(a.relapses)))
+			rest = min(rest, d.tuning.spedUp(math.Exp2(float64(a.relapses))))
 		}
 		a.restUntil, a.relapses = d.now+rest, a.relapses+1
 		w.relapses.count++

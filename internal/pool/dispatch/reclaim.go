@@ -48,7 +48,7 @@ func (d *Dispatcher) reclaim() {
 		if d.now < c.dueAt || len(d.analysts) < 2 {
 			return
 		}
-		*c = slotCount{unmet: d.everyone.Size(), followsAnother: d.now < c.dueAt+reclaimInterval, slots: map[*analyst]int{}}
+		*c = slotCount{unmet: d.everyone.Size(), followsAnother: d.now < c.dueAt+d.tuning.spedUp(reclaimInterval), slots: map[*analyst]int{}}
 	}
 	end := min(c.unmet, d.everyone.Size())
 	c.unmet = max(end-1-int(agentsCountedPerSecond*d.pace.stride), 0)
@@ -57,7 +57,7 @@ func (d *Dispatcher) reclaim() {
 	}
 	if c.unmet == 0 {
 		d.takeSlots()
-		*c = slotCount{dueAt: d.now + reclaimInterval}
+		*c = slotCount{dueAt: d.now + d.tuning.spedUp(reclaimInterval)}
 	}
 }
 
@@ -68,7 +68,7 @@ func (d *Dispatcher) countSlots(a *agent) {
 			continue
 		}
 		c.slots[l.task.work.analyst] += l.width()
-		if d.ran(l) >= longRun && (l.task.seconds() == 0 || d.remaining(l) > soonEnough) {
+		if d.ran(l) >= d.tuning.spedUp(longRun) && (l.task.seconds() == 0 || d.remaining(l) > d.tuning.spedUp(soonEnough)) {
 			c.long = append(c.long, l)
 		}
 	}
@@ -85,7 +85,7 @@ func (d *Dispatcher) takeSlots() {
 		if !c.followsAnother || d.surplus(short) >= 0 || short.shortSince == 0 {
 			short.shortSince = d.now
 		}
-		if d.now-short.shortSince < shortPatience {
+		if d.now-short.shortSince < d.tuning.spedUp(shortPatience) {
 			continue
 		}
 		if !slices.IsSortedFunc(c.long, youngestFirst) {
@@ -140,7 +140,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 		loser.setbacks = setbacks{loser.setbacks.count + 1, d.now}
 	}
 	for _, w := range holder.work { // or the holder would have the slot again between a vote and its confirmation
-		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun, offers: a.offers}
+		w.rests[a.ID()] = rest{since: d.now, until: d.now + d.tuning.spedUp(longRun), offers: a.offers}
 	}
 	long.charge(max(long.charged, d.ran(long)*a.SpeedNow()*float64(long.width())))
 	behind := slices.DeleteFunc(slices.Concat(a.owed, a.held), func(l *lease) bool { return l.running() || l.task.work.analyst != holder })

@@ -27,7 +27,7 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
 	switch a, w := l.agent, l.task.work; {
 	case w.uncut.shards > 0 || w.job.Order().Abreast && d.shardsBehind(w) > 0: // it is far from its end
-		return !a.Connected() && d.now-a.stoppedAt > maxBlindPatience
+		return !a.Connected() && d.now-a.stoppedAt > max(d.tuning.spedUp(maxBlindPatience), ReconnectSeconds)
 	case a.stoppedAt != never:
 		return d.now-a.stoppedAt > ReconnectSeconds
 	case l.running():

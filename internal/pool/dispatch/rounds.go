@@ -175,7 +175,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	}
 	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
 	if d.total.running > 0 && isBusy() {
-		s.calmFrom = d.now + calmSeconds
+		s.calmFrom = d.now + d.tuning.spedUp(calmSeconds)
 	}
 	if !s.hasWork() || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
 		s.leftFor = 0
@@ -379,7 +379,7 @@ func (d *Dispatcher) endRound(r *round) {
 		return
 	}
 	t := r.turn
-	t.rests, t.restUntil = t.rests+1, d.now+min(firstRoundRest*math.Exp2(float64(t.rests)), longestRoundRest)
+	t.rests, t.restUntil = t.rests+1, d.now+min(d.tuning.spedUp(firstRoundRest)*math.Exp2(float64(t.rests)), d.tuning.spedUp(longestRoundRest))
 	at, _ := slices.BinarySearchFunc(s.resting, t, func(a, b turn) int { return cmp.Compare(a.restUntil, b.restUntil) })
 	s.resting = slices.Insert(s.resting, at, t)
 }

@@ -15,8 +15,8 @@ const (
 // keptSize bounds a block that the servers do not need to be large. One that is larger than the kept
 // subtrees of a job which ends at the next shard in order would have to be run again for that job.
 func (w *work) keptSize() float64 {
-	isStarting := w.hasShortShards() && !w.job.Order().Abreast && float64(w.uncut.next())*w.outlook.shardTime < startSeconds*float64(w.slots())
-	if (w.outlook.horizon < stoppableSeconds || isStarting) && !w.job.Bulky() {
+	isStarting := w.hasShortShards() && !w.job.Order().Abreast && float64(w.uncut.next())*w.outlook.shardTime < w.tuning.spedUp(startSeconds)*float64(w.slots())
+	if (w.outlook.horizon < w.tuning.spedUp(stoppableSeconds) || isStarting) && !w.job.Bulky() {
 		return never
 	}
 	return float64(uint64(1) << reduce.KeptLevel(w.contract, w.uncut.next()+1))

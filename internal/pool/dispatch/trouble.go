@@ -114,7 +114,7 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 		trouble.fastOne = trouble.fastOne || a.SpeedNow() >= t.work.roster.census.medianSpeed
 	}
 	if trouble.retries > 0 {
-		trouble.retryAt = d.now + min(firstPause*math.Pow(4, float64(trouble.retries-1)), longestPause)
+		trouble.retryAt = d.now + min(d.tuning.spedUp(firstPause)*math.Pow(4, float64(trouble.retries-1)), d.tuning.spedUp(longestPause))
 	}
 	d.noteIfHopeless(t)
 	if t.SeeksRepeats() && !t.side {

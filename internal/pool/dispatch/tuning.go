@@ -11,7 +11,14 @@ type Tuning struct {
 	SearchShare float64
 	// Once checks have been left for LongestCheckWait seconds, the second engine gets as much of a busy fleet as it needs.
 	LongestCheckWait float64
+	// SpeedUp is for a benchmark whose shards, pauses and departures all come so many times as fast as in a real day.
+	// It is off at zero or one. On a real fleet it would only waste runs. See journal/sped-up-rules.md.
+	SpeedUp float64
 }
+
+// spedUp is for every time that is set by how long shards take, or by the habits of volunteers and analysts.
+// It is not for those that the network, the disks or the leader's CPU set, since no benchmark makes these faster.
+func (t *Tuning) spedUp(seconds float64) float64 { return seconds / max(t.SpeedUp, 1) }
 
 // DefaultTuning is the tuning of every real pool.
 func DefaultTuning() Tuning {

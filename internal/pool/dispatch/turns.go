@@ -131,7 +131,7 @@ func (d *Dispatcher) advanceTurn(w *work) {
 func (w *work) turnShards() float64 {
 	turn := float64(max(w.rank.lead, firstTurn))
 	if cost := w.shardSeconds(); cost > 0 {
-		turn = min(turn, turnSeconds*w.roster.census.capacity/cost)
+		turn = min(turn, w.tuning.spedUp(turnSeconds)*w.roster.census.capacity/cost)
 	}
 	return max(turn, 1)
 }
@@ -195,7 +195,7 @@ func (d *Dispatcher) makesWay(l *line) bool {
 	w := l.first
 	if l.recheckLine > 0 {
 		awaitsItsShare := len(w.backlog.spans) > 0 && len(w.waiting) == 0
-		return w.retired || d.now >= w.began+recheckTurn && !awaitsItsShare
+		return w.retired || d.now >= w.began+d.tuning.spedUp(recheckTurn) && !awaitsItsShare
 	}
 	return !w.hasTurn || w.uncut.shards != l.firstUncut || w.kind != l.kind || d.isHeldUp(w)
 }

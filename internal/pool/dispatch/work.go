@@ -18,6 +18,7 @@ type work struct {
 	id        uint64
 	job       *ledger.Job
 	contract  *contract.Contract // the job drops its own when it is deleted, before its leases end
+	tuning    *Tuning
 	analyst   *analyst
 	roster    *roster // of the agents that may see it
 	trust     *trust.Job
@@ -136,7 +137,7 @@ func (d *Dispatcher) regroup() {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), tuning: &d.tuning, byStart: taskIndex{}, inAgenda: -1}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.roster = d.roster(w.trust.Group())
 	w.faultyEngines = j.FaultyEngines()

@@ -26,7 +26,7 @@ func (r *Referee) IsAbsent(m *Machine) bool { return m.Left() || !r.offeredWithi
 
 // HasLeft reports whether the machine has been gone for so long that nobody waits for it.
 func (r *Referee) HasLeft(m *Machine) bool {
-	return m.Left() || !m.connected && !r.offeredWithin(m, rememberedFor)
+	return m.Left() || !m.connected && !r.offeredWithin(m, rememberedFor/r.speedUp)
 }
 
 // isPresent reports whether the machine could be asked to vote on the job, now or in a moment.

@@ -81,7 +81,7 @@ func (j *Job) PairShare() float64 {
 }
 
 func (j *Job) countsForClass(m *Machine) bool {
-	return m.MayVote() && j.referee.offeredWithin(m, classPatience) && (j.Suits(m) || !m.open)
+	return m.MayVote() && j.referee.offeredWithin(m, classPatience/j.referee.speedUp) && (j.Suits(m) || !m.open)
 }
 
 // A pairing is how the confirmer of one owner's and one model's first votes is drawn.

@@ -14,6 +14,8 @@ type Referee struct {
 	ledger *ledger.Ledger
 	random *rand.Rand
 	clock  func() float64
+	// speedUp shortens the waits for volunteers, in a benchmark.
+	speedUp float64
 	// startedAt is when the leader began to give out work.
 	startedAt float64
 
@@ -45,10 +47,13 @@ type Referee struct {
 // New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
 	return &Referee{
-		ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{},
+		ledger: l, random: random, clock: clock, speedUp: 1, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{},
 		surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}, awayBefore: map[ledger.WorkerID]uint32{},
 	}
 }
+
+// SpeedUp makes its waits for volunteers so many times as short. It takes no factor below 1.
+func (r *Referee) SpeedUp(factor float64) { r.speedUp = max(factor, 1) }
 
 // Start says that most machines have had time to connect.
 func (r *Referee) Start() { r.startedAt = r.clock() }
