@@ -170,6 +170,8 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
+| | [lean-stand-ins](lean-stand-ins.md) | How does a benchmark measure the pool, and not its fleet? |
+| | [sped-up-rules](sped-up-rules.md) | Why did sped-up runs hide the cost of checks? |
 | | [a-real-day](a-real-day.md) | How is a working day measured on real processes? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |

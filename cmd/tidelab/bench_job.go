@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -46,10 +47,12 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 			}
 			setup.Progress = cmd.ErrOrStderr()
 			result, err := scenario.Run(cmd.Context(), setup)
-			if err != nil {
+			if err != nil && len(result.Runs)+len(result.Figures) == 0 {
 				return err
+			} else if err != nil {
+				result.Error = err.Error()
 			}
-			return cli.Print(cmd, result, result.WriteText)
+			return cmp.Or(cli.Print(cmd, result, result.WriteText), cli.AfterResult(err))
 		},
 	}
 	flags := cmd.Flags()
@@ -69,17 +72,29 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	if scenario.Variants > 0 {
 		flags.Lookup("shards").Usage = "shards in the largest job; each sweep has half as many"
 		flags.IntVar(&scenario.StoredJobs, "stored", scenario.StoredJobs, "jobs that the pool has run before the day")
-		flags.IntVar(&scenario.Analysts, "analysts", scenario.Analysts, "analysts, of whom ten also send a sweep")
 		flags.IntVar(&scenario.Variants, "variants", scenario.Variants, "variants in each sweep")
 	}
+	if scenario.Analysts > 0 {
+		flags.IntVar(&scenario.Analysts, "analysts", scenario.Analysts, "analysts who send jobs")
+	}
+	if scenario.TooMuch != "" {
+		flags.StringVar(&scenario.TooMuch, "of", scenario.TooMuch, "submissions, waiters or work")
+		flags.IntVar(&scenario.Waiters, "waiters", scenario.Waiters, "clients that wait, in an overload of those")
+	}
+	if scenario.Rounds > 0 {
+		flags.IntVar(&scenario.Rounds, "rounds", scenario.Rounds, "the most rounds, each 1.5 times as fast as the last")
+	}
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
+	flags.BoolVar(&scenario.Fleet.Lean, "lean", scenario.Fleet.Lean, "use lean stand-ins in place of real agents")
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Float64Var(&faster, "faster", 1, "make all the fleet's times shorter by this factor")
+	flags.BoolVar(&setup.RealTimeRules, "real-time-rules", false, "do not speed up the waits in the pool's rules with the fleet, as 0.7.0 cannot")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
 	flags.BoolVar(&faults, "faults", false, "at 40% of the last job, kill the leader and freeze a gateway for 20 s")
 	flags.IntVar(&setup.Pages, "pages", 0, "web pages to keep open")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")
+	flags.IntVar(&setup.ServerCores, "server-cores", 0, "give the servers so many cores of their own, and the fleet the rest")
 	flags.StringVar(&setup.Dir, "dir", "", "keep the pool's data and logs in this new `folder`")
 	flags.StringVar(&setup.Tidepool, "tidepool", "", "the `program` to measure (default: the one beside tidelab)")
 	flags.StringVar(&setup.AnalystFile, "analyst", "", "use the pool of this client config `file`, and start none")

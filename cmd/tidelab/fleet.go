@@ -20,7 +20,7 @@ import (
 
 // A fleet trades memory for time, since each collection scans every agent's stacks.
 // Values need no scanning, so a heap that is full of them is given less room to grow.
-const fleetGarbageBytes, agentGarbageBytes, fleetGarbagePercent = 256 << 20, 300 << 10, 25
+const fleetGarbageBytes, agentGarbageBytes, leanGarbageBytes, fleetGarbagePercent = 256 << 20, 300 << 10, 10 << 10, 25
 
 type fleetCommand struct {
 	dir, operator, invitation, profile, traces string
@@ -111,7 +111,11 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 			return nil, err
 		}
 	}
-	heap.Allow(heap.Allowance{LeastBytes: fleetGarbageBytes + agentGarbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), LeastPercent: fleetGarbagePercent})
+	garbageBytes := uint64(agentGarbageBytes)
+	if profile.Lean {
+		garbageBytes = leanGarbageBytes
+	}
+	heap.Allow(heap.Allowance{LeastBytes: fleetGarbageBytes + garbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), LeastPercent: fleetGarbagePercent})
 	return fleet.Start(cmd.Context(), config)
 }
 

@@ -24,6 +24,7 @@ func newSimDayCommand() *cobra.Command {
 			if day.Run, err = flags.run(fleet.Desktops().Name); err != nil {
 				return err
 			}
+			day.Tuning.SpeedUp = day.Fleet.SpeedUp
 			report, err := day.Watch(cmd.Context(), flags.seed)
 			if err != nil {
 				return err

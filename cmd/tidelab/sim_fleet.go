@@ -108,7 +108,7 @@ func newSimStretchCommand() *cobra.Command {
 	var policy, upset string
 	var seeds int
 	var diskGiB float64
-	race := fleetsim.Race{Tuning: dispatch.DefaultTuning()}
+	race := fleetsim.Race{Tuning: dispatch.DefaultTuning(), AwaitChecks: true}
 	cmd := &cobra.Command{
 		Use:     "stretch",
 		Short:   "Measure stretch on a simulated fleet, cold and warm",
@@ -117,6 +117,7 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Run, err = flags.run(args[0]); err != nil {
 				return err
 			}
+			race.Tuning.SpeedUp = race.Fleet.SpeedUp
 			if race.Policy, err = oneOf("policy", policy, fleetsim.Policies()...); err != nil {
 				return err
 			}
@@ -151,10 +152,10 @@ func newSimStretchCommand() *cobra.Command {
 
 func printLaps(w io.Writer, laps []fleetsim.Lap) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "job\tseconds\t99% to end\tprovisional\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\tGiB stored\twrong\tbound\tstretch: median\tmean\tworst")
+	fmt.Fprintln(table, "job\tseconds\t99% to end\tprovisional\truns a shard\twith checks\tchecked by\tmessages\tat peak\texpired\tlate\tGB in\tGiB stored\twrong\tbound\tstretch: median\tmean\tworst")
 	for _, l := range laps {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean, l.Provisional.Median,
-			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.DiskBytes.Worst/(1<<30), l.Wrong, l.Bound.Median,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.2f\t%.3f\t%.3f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean, l.Provisional.Median,
+			l.RunsPerShard.Mean, l.RunsWithChecks.Mean, l.CheckedSeconds.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.DiskBytes.Worst/(1<<30), l.Wrong, l.Bound.Median,
 			l.Stretch.Median, l.Stretch.Mean, l.Stretch.Worst)
 	}
 	table.Flush()
@@ -171,6 +172,7 @@ func newSimShareCommand() *cobra.Command {
 			if crowd.Run, err = flags.run(args[0]); err != nil {
 				return err
 			}
+			crowd.Tuning.SpeedUp = crowd.Fleet.SpeedUp
 			s, err := crowd.Watch(cmd.Context(), flags.seed)
 			if err != nil {
 				return err

@@ -121,3 +121,40 @@ func TestShortSoakEndsAndReadsThePool(t *testing.T) {
 		t.Errorf("%+v", last)
 	}
 }
+
+func figuresOf(t *testing.T, scenario Scenario, setup Setup) map[string]float64 {
+	result, err := scenario.Run(t.Context(), setup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	figures := map[string]float64{}
+	for _, figure := range result.Figures {
+		figures[figure.Name] = figure.Value
+	}
+	if figures["sealed jobs, all equal to a local run"] == 0 {
+		t.Errorf("nothing was checked: %v", figures)
+	}
+	return figures
+}
+
+func TestSmallMixIsMeasuredAndChecked(t *testing.T) {
+	tier.Long(t)
+	scenario := Mix()
+	scenario.Fleet = scenario.Fleet.SpedUp(100)
+	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Fleet.Liars = 100, 10, nil
+	scenario.Job.Shards, scenario.Analysts, scenario.Variants = 12, sweepers, 2
+	if figures := figuresOf(t, scenario, programs(t)); figures["shard times to seal a small job, p99"] == 0 {
+		t.Errorf("%v", figures)
+	}
+}
+
+func TestSmallSurgeIsMeasuredAndChecked(t *testing.T) {
+	tier.Long(t)
+	scenario := Surge()
+	scenario.Fleet.Rush.After.Duration, scenario.Fleet.Rush.Over.Duration = 10*time.Second, 20*time.Second
+	scenario.Fleet = scenario.Fleet.SpedUp(40)
+	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Job.Shards, scenario.Analysts = 60, 10, 100, 2
+	if figures := figuresOf(t, scenario, programs(t)); figures["runs a shard"] < 2 {
+		t.Errorf("%v", figures)
+	}
+}

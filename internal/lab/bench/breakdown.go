@@ -124,7 +124,7 @@ func (r *Rig) breakDown(runs []Run) error {
 		}
 	}
 	for i := range runs {
-		if runs[i].Stretch > 0 {
+		if r.Profile.ShardTime.Duration > 0 {
 			runs[i].Breakdown = breakDown(&runs[i], r.Profile.ForJob(runs[i].watched.seed), leases)
 		}
 	}

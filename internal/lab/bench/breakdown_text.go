@@ -63,6 +63,8 @@ func (r Result) writeBreakdowns(w io.Writer) {
 	})
 	row("cores: coord gate fleet", "%s", func(_ Run, b *Breakdown) []any { return []any{b.Load.coresByRole()} })
 
+	row("short of CPU", "%t", func(_ Run, b *Breakdown) []any { return []any{len(b.Load.Doubts) > 0} })
+
 	heading("Last 1%, last shard")
 	for _, cause := range causes {
 		row(" "+cause, "%.1f, %.1f", func(_ Run, b *Breakdown) []any { return []any{b.LastShards[cause], b.LastShard[cause]} })

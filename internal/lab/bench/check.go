@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,33 @@ import (
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
+
+// awaitChecks lets the idle fleet finish the later checks of the runs' seals, for as long as those go on.
+func (r *Rig) awaitChecks(ctx context.Context, runs []Run) error {
+	const quietShardTimes = 10
+	quiet := time.Second + quietShardTimes*r.Profile.ShardTime.Duration
+	ran, ranAt := r.FleetReport().Shards, time.Now()
+	for giveUp := ranAt.Add(poolPatience + quiet); ; {
+		var unchecked uint64
+		for i := range runs {
+			if job, err := r.Analyst.Status(ctx, runs[i].Job); err == nil && job.TwoVoteShards != nil {
+				runs[i].UncheckedShards = *job.TwoVoteShards
+			}
+			unchecked += runs[i].UncheckedShards
+		}
+		report := r.FleetReport()
+		if report.Shards > ran {
+			ran, ranAt = report.Shards, time.Now()
+		}
+		isOver := unchecked == 0 && report.BusySlots == 0 && time.Since(ranAt) > time.Second
+		if isOver || time.Since(ranAt) > quiet || time.Now().After(giveUp) {
+			return nil
+		}
+		if err := sleep(ctx, fleetPoll); err != nil {
+			return err
+		}
+	}
+}
 
 // Check computes a run's job again on this machine. A sealed result must match.
 // A screened one promises less, so a mismatch is only noted.

@@ -1,11 +1,9 @@
 package bench
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,134 +29,100 @@ const (
 	storedJobs   = 100_000
 	eveningShare = 0.7
 	// A job of up to smallJob shards is one that its analyst sits and waits for.
-	smallJob        = 100
-	closingPatience = 4 * time.Minute
+	smallJob = 100
 )
-
-var errNeverClosed = errors.New("long after the day's end, the pool had not shown its sweeps or sealed them")
 
 // Day is a consortium's working day on the fleet of [fleet.Desktops], in a pool that has stored many
 // jobs. Analysts send jobs and sweeps, the leader dies, and most machines go home and come back.
 func Day() Scenario {
 	s := Series(fleet.Desktops())
-	s.Name, s.Steps, s.study = "day", nil, studyDay
+	s.Name, s.Steps, s.study, s.asClients = "day", nil, studyDay, true
 	s.StoredJobs, s.Analysts, s.Variants = storedJobs, crowdAnalysts, sweepVariants
+	after := func(count time.Duration) fleet.Duration {
+		return fleet.Duration{Duration: count * s.Fleet.ShardTime.Duration}
+	}
+	s.Fleet.Exodus = []fleet.Exodus{{Share: eveningShare, After: after(eveningAt), Over: after(eveningTakes), AwayFor: after(nightTakes)}}
 	return s
 }
 
 func studyDay(ctx context.Context, s Scenario, setup Setup) (Result, error) {
-	result := Result{Scenario: s.Name, Agents: s.Fleet.Agents, Shards: s.Job.Shards, Seed: s.Fleet.Seed}
-	if s.Analysts < sweepers || s.Variants < 1 || s.Job.Shards < 1 {
-		return result, fmt.Errorf("a day needs at least %d analysts, a variant and a shard", sweepers)
-	}
-	setup.Gateways = cmp.Or(setup.Gateways, gatewaysFor(s.Fleet))
-	rig, err := Start(ctx, setup, pastFleet(s.Fleet))
-	if err != nil {
-		return result, err
-	}
-	defer rig.Stop()
-	d := &day{traffic: &traffic{scenario: s, rig: rig}, result: &result}
-	defer d.close()
-	for _, step := range []func(context.Context) error{d.open, d.storePast, d.startFleet, d.work, d.check} {
-		if err := step(ctx); err != nil {
-			return result, err
-		}
-	}
-	return result, nil
+	return observeDay(ctx, s, setup, func(d day, ctx context.Context) error {
+		return d.during(ctx, lastCallAt, func(ctx context.Context, group *errgroup.Group) {
+			d.send(ctx, group)
+			group.Go(func() error { return d.killLeader(ctx, leaderDiesAt) })
+		}, d.watch)
+	})
 }
 
 // A day keeps to the timetable, and takes the figures.
-type day struct {
-	*traffic
-	result *Result
-}
+type day struct{ observer }
 
-func (d *day) startFleet(ctx context.Context) error {
-	after := func(count float64) fleet.Duration { return fleet.Duration{Duration: d.shardTimes(count)} }
-	profile := d.scenario.Fleet
-	profile.Exodus = []fleet.Exodus{{Share: eveningShare, After: after(eveningAt), Over: after(eveningTakes), AwayFor: after(nightTakes)}}
-	return d.rig.replaceFleet(ctx, profile)
-}
-
-func (d *day) work(ctx context.Context) error {
-	errOver := errors.New("the day is over")
-	group, ctx := errgroup.WithContext(ctx)
-	d.send(ctx, group)
-	group.Go(func() error { return d.killLeader(ctx) })
-	group.Go(func() error { return cmp.Or(sleep(ctx, d.shardTimes(lastCallAt)+closingPatience), errNeverClosed) })
-	group.Go(func() error { return cmp.Or(d.watch(ctx), errOver) })
-	if err := group.Wait(); !errors.Is(err, errOver) {
-		return err
+// observeDay calls work once the pool has its past, and the fleet is ready.
+func observeDay(ctx context.Context, s Scenario, setup Setup, work func(day, context.Context) error) (Result, error) {
+	if s.Analysts < sweepers || s.Variants < 1 || s.Job.Shards < 1 {
+		return Result{}, fmt.Errorf("a day needs at least %d analysts, a variant and a shard", sweepers)
 	}
-	return nil
+	past := setup
+	past.FleetElsewhere = false // that fleet is small
+	return observe(ctx, s, past, pastFleet(s.Fleet), func(o observer, ctx context.Context) error {
+		if err := o.storePast(ctx); err != nil {
+			return err
+		}
+		if o.rig.setup.FleetElsewhere = setup.FleetElsewhere; setup.FleetElsewhere {
+			fmt.Fprintln(o.rig.setup.Progress, "start the fleet now")
+		}
+		if err := o.rig.replaceFleet(ctx, s.Fleet); err != nil {
+			return err
+		}
+		return work(day{o}, ctx)
+	})
 }
 
-func (d *day) killLeader(ctx context.Context) error {
-	if err := d.sleepUntil(ctx, leaderDiesAt); err != nil {
-		return err
-	}
-	for d.rig.KillLeader() != nil && ctx.Err() == nil { // an overloaded pool may be between leaders
-		time.Sleep(fleetPoll)
-	}
-	return nil
-}
-
-func (d *day) watch(ctx context.Context) error {
+func (d day) watch(ctx context.Context) error {
 	if err := d.sleepUntil(ctx, dayBeginsAt); err != nil {
 		return err
 	}
-	usage := d.rig.watchUsage()
+	usage, end := d.rig.watchUsage(), d.watchYield(ctx)
 	defer usage()
 	var whole slotTime
 	for _, part := range []struct {
 		name   string
 		endsAt float64
 	}{{"morning", leaderDiesAt}, {"after the leader's death", eveningAt}, {"night", eveningAt + nightTakes}, {"after the return", dayEndsAt}} {
-		before, began := d.rig.FleetReport().Waits, time.Now()
-		spent, err := d.watchSlots(ctx, part.endsAt)
+		spent, err := d.watchFleet(ctx, part.name, part.endsAt)
 		if err != nil {
 			return err
 		}
 		whole.busy, whole.offered = whole.busy+spent.busy, whole.offered+spent.offered
-		d.note("busy share, "+part.name, spent.busy/spent.offered)
-		waits := d.rig.FleetReport().Waits.Plus(-1, before)
-		d.note("votes a second, "+part.name, float64(waits.Count())/time.Since(began).Seconds())
-		d.note("median seconds to ack one, "+part.name, waits.Quantile(0.5).Seconds())
 	}
-	d.note("busy share, all day", whole.busy/whole.offered)
-	coordinators := Run{Usage: usage()}.usageOf(launch.Coordinator)
-	d.note("the busiest coordinator's cores", coordinators.BusiestCPUSeconds/d.shardTimes(dayEndsAt-dayBeginsAt).Seconds())
-	d.note("a coordinator's peak MiB", float64(coordinators.PeakBytes>>20))
-	if err := d.noteProgress(ctx); err != nil {
+	d.note("busy share, all day", whole.share())
+	if coordinators := (Run{Usage: usage()}).usageOf(launch.Coordinator); coordinators.Processes > 0 {
+		d.note("the busiest coordinator's cores", coordinators.BusiestCPUSeconds/d.shardTimes(dayEndsAt-dayBeginsAt).Seconds())
+		d.note("a coordinator's peak MiB", float64(coordinators.PeakBytes>>20))
+	}
+	yielded := end()
+	// A pool that cannot show its sweeps must not keep the small jobs' figures back.
+	var small []request
+	var open int
+	var waiting sync.WaitGroup
+	waiting.Go(func() { small, open = d.smallJobs(ctx, dayBeginsAt, dayEndsAt, lastCallAt) })
+	err := d.noteProgress(ctx)
+	waiting.Wait()
+	d.noteYield("all day", yielded())
+	if d.noteSmallJobs(small, open); err != nil {
 		return err
 	}
-	isOpenAndSmall := func(r request) bool { return r.Shards <= smallJob && !r.last.State.Ended() }
-	for d.now() < lastCallAt && slices.ContainsFunc(d.soFar(), isOpenAndSmall) && ctx.Err() == nil {
-		time.Sleep(fleetPoll)
-	}
-	d.noteSmallJobs()
-	return d.stopSweeps(ctx)
+	return d.sealSweeps(ctx)
 }
 
-func (d *day) note(name string, value float64) {
-	fmt.Fprintf(d.rig.setup.Progress, "%s: %.3f\n", name, value)
-	d.result.note(name, value)
-}
-
-// slotTime adds up evenly spaced counts of slots.
-type slotTime struct{ busy, offered float64 }
-
-func (d *day) watchSlots(ctx context.Context, until float64) (spent slotTime, err error) {
-	for err == nil && (d.now() < until || spent.offered == 0) {
-		report := d.rig.FleetReport()
-		spent.busy, spent.offered = spent.busy+float64(report.BusySlots), spent.offered+float64(report.Slots)
-		err = cmp.Or(sleep(ctx, fleet.ReportEvery), d.rig.fleet.Err())
-	}
-	return spent, err
+func (d day) sealSweeps(ctx context.Context) error {
+	unstopped, err := d.stopSweeps(ctx)
+	d.note("sweeps that could not be stopped, and are not checked", float64(unstopped))
+	return err
 }
 
 // noteProgress shows whether a busy fleet's work was of use, and was shared out evenly within each sweep.
-func (d *day) noteProgress(ctx context.Context) error {
+func (d day) noteProgress(ctx context.Context) error {
 	sweeps, err := d.sweeps(ctx)
 	if err != nil {
 		return err
@@ -180,16 +144,9 @@ func (d *day) noteProgress(ctx context.Context) error {
 }
 
 // noteSmallJobs counts a job as one of the exodus if it was open at any time from the first machine's going to the last one's return.
-func (d *day) noteSmallJobs() {
+func (d day) noteSmallJobs(small []request, open int) {
 	var calm, exodus []float64
-	open := 0.0
-	for _, r := range d.soFar() {
-		if r.Shards > smallJob || r.askedAt < dayBeginsAt {
-			continue
-		}
-		if !r.last.State.Ended() {
-			open, r.endedAt = open+1, d.now()
-		}
+	for _, r := range small {
 		if r.endedAt > eveningAt && r.askedAt < eveningAt+eveningTakes+nightTakes {
 			exodus = append(exodus, r.endedAt-r.askedAt)
 		} else {
@@ -197,24 +154,7 @@ func (d *day) noteSmallJobs() {
 		}
 	}
 	d.note("small jobs", float64(len(calm)+len(exodus)))
-	d.note("small jobs that never ended", open)
+	d.note("small jobs that never ended", float64(open))
 	d.noteTimes("shard times to seal a small job", calm)
 	d.noteTimes("the same in the exodus", exodus)
-}
-
-func (d *day) noteTimes(name string, times []float64) {
-	if slices.Sort(times); len(times) == 0 {
-		return
-	}
-	for _, percent := range []int{50, 90, 99, 100} {
-		d.note(fmt.Sprintf("%s, p%d", name, percent), times[(len(times)*percent-1)/100])
-	}
-}
-
-func (d *day) check(ctx context.Context) error {
-	d.rig.StopFleet() // the checks want the cores
-	for _, r := range d.soFar() {
-		d.keepForCheck(r.Job, r.last)
-	}
-	return d.result.checkAll(ctx, d.sealed)
 }

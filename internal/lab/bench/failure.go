@@ -93,5 +93,6 @@ func (r *Rig) strike(match func(launch.Node) bool, act func(*process.Process) er
 	if at < 0 {
 		return errors.New("there is no such node to strike")
 	}
+	r.sampleProcesses()
 	return act(&process.Process{Pid: int32(r.Pool.Nodes[at].PID)})
 }

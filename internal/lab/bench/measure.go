@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -45,6 +46,8 @@ type Run struct {
 	// also counts those lost with a cancelled lease or a vanished agent.
 	RunsPerShard     float64 `json:"runs_per_shard"`
 	ComputedPerShard float64 `json:"computed_per_shard,omitempty"`
+	// UncheckedShards still rested on two votes when the benchmark ended.
+	UncheckedShards uint64 `json:"unchecked_shards,omitempty"`
 	// BytesPerShard went between agents and gateways, in both directions.
 	BytesPerShard float64 `json:"bytes_per_shard,omitempty"`
 	// VotesPerSecond were acknowledged as durable, over the whole wall time. An
@@ -53,6 +56,8 @@ type Run struct {
 	AckP50Seconds   float64 `json:"ack_p50_seconds,omitempty"`
 	AckP99Seconds   float64 `json:"ack_p99_seconds,omitempty"`
 	ShardsPerSecond float64 `json:"shards_per_second"`
+	// ServerSecondsPerShard is the CPU time of the coordinators and gateways.
+	ServerSecondsPerShard float64 `json:"server_seconds_per_shard,omitempty"`
 	// PauseSeconds is the longest that progress stood still, between 10% and 90%.
 	PauseSeconds float64 `json:"pause_seconds"`
 	// The polls of the job's status took at most StatusP50Seconds for half of them, and StatusP99Seconds for 99%.
@@ -78,6 +83,8 @@ type Run struct {
 	job     kernels.Job
 	began   time.Time
 	polls   []float64 // seconds
+	// limitSeconds is zero until the job has taken long.
+	limitSeconds float64
 }
 
 // Measure submits a job, and follows it to its end.
@@ -116,6 +123,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
 
 	run.Job, run.State, run.ResultHash = ended.ID, ended.State, ended.ResultHash
+	run.ServerSecondsPerShard = (run.usageOf(launch.Coordinator).CPUSeconds + run.usageOf(launch.Gateway).CPUSeconds) / shards
 	run.RunsPerShard = float64(ended.Runs) / shards
 	run.ComputedPerShard = float64(fleetAfter.Shards-fleetBefore.Shards) / shards
 	run.BytesPerShard = float64(fleetAfter.Bytes-fleetBefore.Bytes) / shards
@@ -165,18 +173,30 @@ func completeFile(ctx context.Context, analyst *client.Client, file *jobfile.Job
 // submit's key keeps its retries to one job.
 func submit(ctx context.Context, analyst *client.Client, file *jobfile.Job) (client.Job, error) {
 	options := client.SubmitOptions{Key: cryptorand.Text()}
-	return insist(func() (client.Job, error) { return analyst.Submit(ctx, file, options) })
+	return insist(ctx, func() (client.Job, error) { return analyst.Submit(ctx, file, options) })
 }
 
 // insist calls again while the pool is unavailable, and ever less often, as an analyst would.
-func insist[T any](call func() (T, error)) (T, error) {
+func insist[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	const longestPause = 30 * time.Second
 	for pause := time.Second / 2; ; pause = min(4*pause, longestPause) {
-		if answer, err := call(); !errors.Is(err, client.ErrUnavailable) {
+		if answer, err := call(); !errors.Is(err, client.ErrUnavailable) || sleep(ctx, rand.N(pause)) != nil {
 			return answer, err
 		}
-		time.Sleep(rand.N(pause))
 	}
+}
+
+// isHopeless reports whether a job has long stood still since it moved, or is far beyond its ideal time.
+func (r *Rig) isHopeless(run *Run, shards uint64, moved float64) bool {
+	const hopelessStretch = 20
+	patience := (poolPatience + hopelessStretch*r.Profile.ShardTime.Duration).Seconds()
+	if run.WallSeconds < patience || r.setup.JobFile != "" { // nothing is known of that job's shards
+		return false
+	}
+	if run.limitSeconds == 0 {
+		run.limitSeconds = patience + hopelessStretch*r.Profile.IdealTime(shards).Seconds()
+	}
+	return run.WallSeconds-moved > patience || r.Profile.ShardTime.Duration > 0 && run.WallSeconds > run.limitSeconds
 }
 
 // follow polls a job until it ends, and notes its times in run. It rides out a pool that is unavailable.
@@ -213,6 +233,9 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, run *Run) (
 		}
 		if err := cmp.Or(ctx.Err(), err, r.fleet.Err()); err != nil {
 			return job, err
+		}
+		if r.isHopeless(run, job.Shards, moved) {
+			return job, fmt.Errorf("%w: after %.0f s, %d of %d shards were done", errGaveUp, run.WallSeconds, done, job.Shards)
 		}
 		if next.Progress() < done {
 			return job, fmt.Errorf("progress fell from %d shards to %d", done, next.Progress())

@@ -42,7 +42,7 @@ func studyReconnect(ctx context.Context, s Scenario, setup Setup) (Result, error
 func (r *Rig) restartGateways(ctx context.Context, result *Result) error {
 	began := time.Now()
 	r.restarting.Lock()
-	err := r.Pool.Restart(launch.Gateway)
+	err := errors.Join(use(r.cores.servers), r.Pool.Restart(launch.Gateway), use(r.cores.others))
 	r.restarting.Unlock()
 	if err != nil {
 		return err

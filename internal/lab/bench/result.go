@@ -17,6 +17,7 @@ type Result struct {
 	Scenario string `json:"scenario"`
 	Shards   uint64 `json:"shards"`
 	Agents   int    `json:"agents"`
+	Lean     bool   `json:"lean,omitempty"`
 	Seed     int64  `json:"seed"`
 	Runs     []Run  `json:"runs"`
 	// WarmStretch is the median of the warm jobs, if there are several.
@@ -24,6 +25,10 @@ type Result struct {
 	// Figures are what a study found, beyond its runs.
 	Figures []Figure `json:"figures,omitempty"`
 	Calls   []Call   `json:"calls,omitempty"`
+	// Doubts say where the figures may not be the pool's own.
+	Doubts []string `json:"doubts,omitempty"`
+	// Error says why the run is not whole.
+	Error string `json:"error,omitempty"`
 }
 
 func (r *Result) findWarmStretch() {
@@ -50,10 +55,12 @@ func (r *Result) note(name string, value float64) {
 
 // WriteText writes a column for each run, down to its stretch, then what a study found, and last where the time went.
 func (r Result) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "%s: %s shards on %s agents, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), r.Seed)
-	defer r.writeBreakdowns(w)
+	kind := "agents"
+	if r.Lean {
+		kind = "lean stand-ins"
+	}
+	fmt.Fprintf(w, "%s: %s shards on %s %s, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), kind, r.Seed)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
-	defer table.Flush()
 	if len(r.Runs) > 0 {
 		r.writeRuns(table)
 	}
@@ -67,6 +74,11 @@ func (r Result) WriteText(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\n", figure.Name, humanize.CommafWithDigits(figure.Value, 3))
 	}
 	writeCalls(table, r.Calls)
+	table.Flush()
+	for _, doubt := range r.Doubts {
+		fmt.Fprintln(w, "Note:", doubt)
+	}
+	r.writeBreakdowns(w)
 }
 
 func (r Result) writeRuns(table io.Writer) {
@@ -93,6 +105,7 @@ func (r Result) writeRuns(table io.Writer) {
 	row("99% to the end", func(run Run) string { return fmt.Sprintf("%.2f s", run.TailSeconds) })
 	figure("longest pause", "%.2f s", func(run Run) float64 { return run.PauseSeconds })
 	figure("shards a second", "%.0f", func(run Run) float64 { return run.ShardsPerSecond })
+	figure("servers' CPU a shard", "%.0f µs", func(run Run) float64 { return 1e6 * run.ServerSecondsPerShard })
 	figure("votes a second", "%.0f", func(run Run) float64 { return run.VotesPerSecond })
 	figure("vote to ack, p50", "%.1f ms", func(run Run) float64 { return 1000 * run.AckP50Seconds })
 	figure("vote to ack, p99", "%.1f ms", func(run Run) float64 { return 1000 * run.AckP99Seconds })
@@ -103,6 +116,11 @@ func (r Result) writeRuns(table io.Writer) {
 	}
 	figure("runs a shard", "%.3f", func(run Run) float64 { return run.RunsPerShard })
 	figure("with lost runs", "%.3f", func(run Run) float64 { return run.ComputedPerShard })
+	if r.Runs[0].Breakdown != nil {
+		figure("with later checks", "%.3f", func(run Run) float64 { return run.Breakdown.RunsWithChecks })
+		figure("which ended after", "%.2f s", func(run Run) float64 { return run.Breakdown.LastCheckSeconds })
+		figure("shards left on two votes", "%.0f", func(run Run) float64 { return float64(run.UncheckedShards) })
+	}
 	figure("bytes a shard", "%.0f", func(run Run) float64 { return run.BytesPerShard })
 	figure("through the log", "%.1f MB", func(run Run) float64 { return float64(run.LoggedBytes) / 1e6 })
 	for i, disk := range r.Runs[0].Disks {

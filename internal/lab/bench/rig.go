@@ -15,13 +15,18 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
 const (
 	// agentsPerGateway leaves a gateway, which may open 20,000 files, room for a dead neighbour's agents.
 	agentsPerGateway = 10_000
 	fleetPoll        = 200 * time.Millisecond
+	// poolPatience is how long a run waits for a pool that should have done by now, before it gives up and reports.
+	poolPatience = 4 * time.Minute
 )
+
+var errGaveUp = errors.New("the pool took so long that the run gave up")
 
 // Setup says where a rig's parts run. The zero value runs all of them on this machine.
 type Setup struct {
@@ -31,6 +36,12 @@ type Setup struct {
 	Tidepool, Tidelab string
 	// Gateways is zero for as many as the fleet needs.
 	Coordinators, Gateways int
+
+	// ServerCores, unless it is zero, are for those alone. The fleet and the clients have the rest of this process's.
+	ServerCores int
+
+	// RealTimeRules leaves the waits in the rules as they are, however fast the fleet. Release 0.7.0 can do no other.
+	RealTimeRules bool
 
 	// AnalystFile and OperatorFile, if set, are the client configs of a pool that runs elsewhere.
 	AnalystFile, OperatorFile string
@@ -69,12 +80,15 @@ type Rig struct {
 	Profile           fleet.Profile
 
 	setup        Setup
+	cores        coreShares
 	temporary    bool
 	operatorFile string
 	fleet        fleet.Processes
 	readyAt      time.Time
 	// restarting guards the pool's list of nodes, which is sampled while they restart.
 	restarting sync.Mutex
+	// lastSamples, by process id, keep the CPU time of a node that has been killed. The same lock guards them.
+	lastSamples map[int]sample
 }
 
 // Start returns once every agent has connected.
@@ -82,11 +96,11 @@ func Start(ctx context.Context, setup Setup, profile fleet.Profile) (*Rig, error
 	if err := profile.Validate(); err != nil {
 		return nil, err
 	}
-	r := &Rig{Profile: profile, setup: setup}
+	r := &Rig{Profile: profile, setup: setup, lastSamples: map[int]sample{}}
 	if r.setup.Progress == nil {
 		r.setup.Progress = io.Discard
 	}
-	for _, step := range []func(context.Context) error{r.makeDir, r.startPool, r.startFleet} {
+	for _, step := range []func(context.Context) error{r.divideCores, r.makeDir, r.startPool, r.startFleet} {
 		if err := step(ctx); err != nil {
 			r.Stop()
 			return nil, err
@@ -117,6 +131,10 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 				return err
 			}
 		}
+		if err := errors.Join(use(r.cores.servers), os.Setenv(node.SpeedUpVariable, fmt.Sprint(r.rulesSpeedUp()))); err != nil {
+			return err
+		}
+		defer os.Unsetenv(node.SpeedUpVariable)
 		gateways := cmp.Or(r.setup.Gateways, gatewaysFor(r.Profile))
 		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: r.setup.Tidepool})
 		if err != nil {
@@ -129,6 +147,26 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 		r.operatorFile = operatorFile
 	}
 	return err
+}
+
+func (r *Rig) rulesSpeedUp() float64 {
+	if r.setup.RealTimeRules {
+		return 1
+	}
+	return max(r.Profile.SpeedUp, 1)
+}
+
+// doubtsOfRules says if the pool may hide costs by waiting as long as on a real day.
+func (r *Rig) doubtsOfRules() []string {
+	switch {
+	case r.Profile.SpeedUp <= 1:
+		return nil
+	case r.Pool == nil:
+		return []string{fmt.Sprintf("the rules were sped up with the fleet only if the coordinators had %s=%g", node.SpeedUpVariable, r.Profile.SpeedUp)}
+	case r.total(launch.Coordinator, "tidepool_sped_up") == 0:
+		return []string{"the rules were not sped up with the fleet, which hides the cost of later checks"}
+	}
+	return nil
 }
 
 // gatewaysFor returns at least two, since one may be killed.
@@ -144,6 +182,9 @@ func connect(configFile string) (*client.Client, error) {
 }
 
 func (r *Rig) startFleet(ctx context.Context) error {
+	if err := use(r.cores.others); err != nil {
+		return err
+	}
 	if !r.setup.FleetElsewhere {
 		if err := r.spawnFleet(); err != nil {
 			return err
@@ -151,15 +192,20 @@ func (r *Rig) startFleet(ctx context.Context) error {
 	}
 	bar := cli.NewProgress(r.setup.Progress, "agents connected")
 	defer bar.Close()
-	for {
+	for most, grewAt, wanted := 0, time.Now(), r.Profile.FirstAgents(); ; {
 		figures, err := r.Analyst.Fleet(ctx)
 		if err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
-		bar.Set(uint64(figures.Connected), uint64(r.Profile.Agents), "")
-		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= r.Profile.Agents)
+		bar.Set(uint64(figures.Connected), uint64(wanted), "")
+		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= wanted)
 		if err := r.fleet.Err(); err != nil || ready {
 			return err
+		}
+		if figures.Connected > most {
+			most, grewAt = figures.Connected, time.Now()
+		} else if time.Since(grewAt) > poolPatience && !r.setup.FleetElsewhere {
+			return fmt.Errorf("%w: at most %d of %d agents connected", errGaveUp, most, wanted)
 		}
 		time.Sleep(fleetPoll)
 	}
@@ -200,10 +246,11 @@ func (r *Rig) spawnFleet() (err error) {
 // FleetReport returns the latest figures of the fleet on this machine.
 func (r *Rig) FleetReport() fleet.Report { return r.fleet.Report() }
 
-// StopFleet ends the fleet's processes.
+// StopFleet ends the fleet's processes, and gives this one all its cores back.
 func (r *Rig) StopFleet() {
 	r.fleet.Stop()
 	r.fleet = nil
+	_ = use(r.cores.all) // with fewer it is only slower
 }
 
 // Stop ends all that the rig started.

@@ -28,10 +28,15 @@ type Scenario struct {
 	Steps      []Step
 	// The pool of a [Day] has StoredJobs before it begins, and so many Analysts. Each of its sweeps has so many Variants.
 	StoredJobs, Analysts, Variants int
+	// Rounds bounds those of the [Mix].
+	Rounds int
+	// TooMuch says what an [Overload] is of, and Waiters how many wait if it is of those.
+	TooMuch string
+	Waiters int
 
 	// study, if set, runs the scenario: one that measures more than its steps' jobs.
 	study func(context.Context, Scenario, Setup) (Result, error)
-	// asClients says that the study touches no node, and so can watch a pool elsewhere.
+	// asClients says that the study can do without the nodes' processes, and so can watch a pool elsewhere.
 	asClients bool
 	// traced says that its runs are to show where their time goes.
 	traced bool
@@ -95,18 +100,27 @@ func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Resul
 		return Result{}, err
 	}
 	defer rig.Stop()
-	result := Result{Scenario: s.Name, Agents: s.Fleet.Agents, Shards: s.Job.Shards, Seed: s.Fleet.Seed}
+	result := s.newResult()
+	result.Doubts = rig.doubtsOfRules()
 	for _, step := range s.Steps {
 		run, err := s.measure(ctx, rig, step)
 		if err != nil {
 			return result, fmt.Errorf("the %s run: %w", step.Name, err)
 		}
 		result.Runs = append(result.Runs, run)
+		for _, doubt := range run.watched.servers().Doubts {
+			result.Doubts = append(result.Doubts, step.Name+": "+doubt)
+		}
 		fmt.Fprintf(rig.setup.Progress, "%s: %.1f s, stretch %.3f at %.3f runs a shard\n", run.Name, run.WallSeconds, run.Stretch, run.RunsPerShard)
 	}
 	result.findWarmStretch()
 	if more != nil {
 		if err := more(rig, &result); err != nil {
+			return result, err
+		}
+	}
+	if setup.traced {
+		if err := rig.awaitChecks(ctx, result.Runs); err != nil {
 			return result, err
 		}
 	}
@@ -120,6 +134,10 @@ func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Resul
 		}
 	}
 	return result, nil
+}
+
+func (s Scenario) newResult() Result {
+	return Result{Scenario: s.Name, Agents: s.Fleet.Agents, Lean: s.Fleet.Lean, Shards: s.Job.Shards, Seed: s.Fleet.Seed}
 }
 
 func (s Scenario) measure(ctx context.Context, rig *Rig, step Step) (Run, error) {

@@ -205,7 +205,7 @@ func (c *crowd) tally(ctx context.Context) (t tally, err error) {
 	var group errgroup.Group
 	for i, analyst := range c.analysts[:crowdAnalysts] {
 		group.Go(func() error {
-			page, err := insist(func() (client.JobPage, error) { return analyst.Jobs(ctx, client.JobFilter{Limit: allJobs}) })
+			page, err := insist(ctx, func() (client.JobPage, error) { return analyst.Jobs(ctx, client.JobFilter{Limit: allJobs}) })
 			for _, job := range page.Jobs {
 				t.runs[i] += float64(job.Runs)
 				t.accepted[i] += float64(job.Accepted)

@@ -175,7 +175,7 @@ func (r *Rig) seeThrough(ctx context.Context, analyst *client.Client, job kernel
 		return client.Job{}, err
 	}
 	if cancelled {
-		return insist(func() (client.Job, error) { return analyst.Cancel(ctx, submitted.ID) })
+		return insist(ctx, func() (client.Job, error) { return analyst.Cancel(ctx, submitted.ID) })
 	}
 	ended, err := analyst.Wait(ctx, submitted.ID, nil)
 	if err = cmp.Or(err, ended.Err()); err != nil {
@@ -197,7 +197,7 @@ func (r *Rig) read(ctx context.Context) (Reading, error) {
 		reading.Goroutines = max(reading.Goroutines, int(figureIn(metrics, "go_goroutines")))
 		reading.DiskBytes = max(reading.DiskBytes, folderBytes(n.Data))
 	}
-	page, err := insist(func() (client.WorkerPage, error) { return r.Operator.Workers(ctx, client.WorkerFilter{}) })
+	page, err := insist(ctx, func() (client.WorkerPage, error) { return r.Operator.Workers(ctx, client.WorkerFilter{}) })
 	if err != nil || len(page.Workers) == 0 {
 		return reading, cmp.Or(err, errors.New("the pool lists no workers"))
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,8 @@ const (
 	asksEvery = 4
 	// With sizeExponent nine jobs in ten are small, and the rest have nearly all of the shards.
 	sizeExponent = 1.5
-	// One job in mapsOneIn is of maps. Their kernel is real work, so the largest is mapsSmaller times smaller.
-	mapsOneIn, mapsSmaller = 10, 1000
+	// One job in mapsOneIn is of maps. The largest is mapsSmaller times smaller.
+	mapsOneIn, mapsSmaller = 10, 100
 
 	// The first analysts also each send a sweep. Together those hold more work than the fleet does in a day.
 	sweepers, sweepVariants, variantSmaller = 10, 500, 1000
@@ -50,8 +51,8 @@ type traffic struct {
 // A request is a job that an analyst has asked for.
 type request struct {
 	kernels.Job
-	askedAt, endedAt float64
-	last             client.Job
+	askedAt, submittedAt, endedAt float64
+	last                          client.Job
 }
 
 func (t *traffic) open(ctx context.Context) (err error) {
@@ -111,7 +112,7 @@ func (t *traffic) keepForCheck(job kernels.Job, ended client.Job) {
 
 // pastFleet is the few machines that ran the stored jobs, flat out, and have left.
 func pastFleet(today fleet.Profile) fleet.Profile {
-	return fleet.Profile{Agents: pastAgents, Seed: -today.Seed - 1, Slots: today.Slots, PlatformShares: today.PlatformShares}
+	return fleet.Profile{Agents: pastAgents, Lean: today.Lean, SpeedUp: today.SpeedUp, Seed: -today.Seed - 1, Slots: today.Slots, PlatformShares: today.PlatformShares}
 }
 
 func (t *traffic) storePast(ctx context.Context) error {
@@ -122,6 +123,8 @@ func (t *traffic) storePast(ctx context.Context) error {
 		group.Go(func() error {
 			job := t.scenario.job(fmt.Sprint("past-", i), 1)
 			job.Sums = kernels.SmallValue
+			ctx, cancel := context.WithTimeout(ctx, poolPatience)
+			defer cancel()
 			ended, err := completeFile(ctx, t.analysts[i%len(t.analysts)], t.file(job), nil)
 			if i%pastCheckedOneIn == 0 {
 				t.keepForCheck(job, ended)
@@ -173,11 +176,17 @@ func (t *traffic) ask(ctx context.Context, analyst *client.Client, r *request) e
 		job.Outputs = nil
 		r.last, r.endedAt = job, t.now()
 	}
-	ended, err := completeFile(ctx, analyst, t.file(r.Job), see)
-	if err != nil {
+	job, err := submit(ctx, analyst, t.file(r.Job))
+	t.mu.Lock()
+	r.submittedAt = t.now()
+	t.mu.Unlock()
+	if err == nil {
+		job, err = analyst.Wait(ctx, job.ID, see)
+	}
+	if err := cmp.Or(err, job.Err()); err != nil {
 		return fmt.Errorf("%s, of %d shards: %w", r.Name, r.Shards, err)
 	}
-	see(ended)
+	see(job)
 	return fell
 }
 
@@ -208,7 +217,7 @@ func (t *traffic) submitSweep(ctx context.Context, sweep int) error {
 		job := t.variant(sweep, number, t.scenario.Job.Shards*sweepVariants/uint64(t.scenario.Variants)/variantSmaller)
 		variants = append(variants, jobfile.Variant{Job: t.file(job), Parameters: map[string]string{"sums": strconv.Itoa(number)}})
 	}
-	_, err := insist(func() ([]client.Variant, error) {
+	_, err := insist(ctx, func() ([]client.Variant, error) {
 		return t.analysts[sweep].SubmitSweep(ctx, sweepID, variants, client.SubmitOptions{})
 	})
 	return err
@@ -220,7 +229,7 @@ func (t *traffic) sweeps(ctx context.Context) (all [sweepers][]client.Variant, e
 	var group errgroup.Group
 	for sweep := range all {
 		group.Go(func() (err error) {
-			all[sweep], err = insist(func() ([]client.Variant, error) {
+			all[sweep], err = insist(ctx, func() ([]client.Variant, error) {
 				variants, _, err := t.analysts[sweep].Sweep(ctx, sweepID)
 				return variants, err
 			})
@@ -232,15 +241,19 @@ func (t *traffic) sweeps(ctx context.Context) (all [sweepers][]client.Variant, e
 }
 
 // stopSweeps seals what all the variants of each sweep have done, so that their work is checked too.
-func (t *traffic) stopSweeps(ctx context.Context) error {
+func (t *traffic) stopSweeps(ctx context.Context) (unstopped int64, err error) {
+	var refused atomic.Int64
 	var group errgroup.Group
 	for sweep, analyst := range t.analysts[:sweepers] {
 		group.Go(func() error {
-			variants, err := insist(func() ([]client.Variant, error) {
+			variants, err := insist(ctx, func() ([]client.Variant, error) {
 				variants, _, err := analyst.StopSweep(ctx, sweepID, 0)
 				return variants, err
 			})
-			if err != nil { // as when a variant has yet to do its first shard
+			if err != nil && ctx.Err() != nil {
+				return context.Cause(ctx)
+			} else if err != nil { // as when a variant has yet to do its first shard
+				refused.Add(1)
 				fmt.Fprintf(t.rig.setup.Progress, "sweep %d cannot be stopped, and is NOT CHECKED: %v\n", sweep, err)
 			}
 			for _, v := range variants {
@@ -253,5 +266,6 @@ func (t *traffic) stopSweeps(ctx context.Context) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return refused.Load(), err
 }

@@ -71,11 +71,14 @@ func (r Run) usageOf(role string) Usage {
 	return Usage{}
 }
 
-// sampleProcesses leaves out those that have died.
+// sampleProcesses gives the last sample again for one that has died.
 func (r *Rig) sampleProcesses() (samples []sample) {
 	add := func(role string, pid int) {
 		if times, err := (&process.Process{Pid: int32(pid)}).Times(); err == nil {
-			samples = append(samples, sample{role, pid, times.User + times.System, peakBytes(pid)})
+			r.lastSamples[pid] = sample{role, pid, times.User + times.System, peakBytes(pid)}
+		}
+		if last, known := r.lastSamples[pid]; known {
+			samples = append(samples, last)
 		}
 	}
 	r.restarting.Lock()

@@ -24,6 +24,9 @@ func (in *standIn) Dial(ctx context.Context, gateway string) (agent.Conn, error)
 	if tamper := in.fleet.config.Tamper; tamper != nil {
 		socket = tamper(in.key, socket)
 	}
+	if in.lean != nil {
+		return &leanConn{Conn: &conn{in: in, socket: socket}, lean: in.lean}, nil
+	}
 	return &conn{in: in, socket: socket}, nil
 }
 

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 
+	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -31,6 +32,20 @@ func (b Build) Engine() sandbox.Engine {
 func (b Build) Engines() []sandbox.Engine {
 	all := []sandbox.Engine{sandbox.Wasmtime, sandbox.Wazero, sandbox.Interpreter}
 	return map[Build][]sandbox.Engine{WithCgo: all, WithoutCgo: all[1:]}[b]
+}
+
+// assigned returns the engine that a lease names, which is empty for the agent's own.
+func assigned(number wire.Engine) sandbox.Engine {
+	switch number {
+	case wire.Engine_ENGINE_WASMTIME:
+		return sandbox.Wasmtime
+	case wire.Engine_ENGINE_WAZERO:
+		return sandbox.Wazero
+	case wire.Engine_ENGINE_INTERPRETER:
+		return sandbox.Interpreter
+	default:
+		return ""
+	}
 }
 
 // LiesOn reports whether the seat's lies, if any, show in a run. assigned is empty for its own engine.

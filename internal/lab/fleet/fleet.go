@@ -3,7 +3,7 @@
 // Each is the real agent, with its own key and connection, and runs the real
 // kernel. The fleet only wraps its runner and its connection, to make it as slow,
 // as unreliable and as dishonest as a [Profile] says. All share one blob cache
-// and one compiled kernel.
+// and one compiled kernel. For loads that real agents cannot make, a profile can ask for [lean] ones.
 package fleet
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -68,6 +69,7 @@ type Fleet struct {
 	dir       string
 	kernels   *agent.Kernels
 	turns     kernelTurns
+	leanJobs  leanJobs
 	network   *agent.Network
 	plot      *conspiracy
 	downloads pacedDownloads
@@ -81,7 +83,7 @@ type Fleet struct {
 	readyAt time.Time // set before ready is closed
 
 	bytes, shards, connections, left, stalls atomic.Uint64
-	waits                                    waitCounter
+	waits, lags                              waitCounter
 	slots                                    slotTotals
 
 	mu    sync.Mutex
@@ -108,7 +110,7 @@ func invite(ctx context.Context, operator client.Config, request client.NewInvit
 	return pki.ParseInvite(invitation.Word)
 }
 
-// Start returns once every agent has been welcomed. The fleet runs until ctx ends or it is stopped.
+// Start returns once every agent has been welcomed, but for those of a rush. The fleet runs until ctx ends or it is stopped.
 func Start(ctx context.Context, config Config) (*Fleet, error) {
 	if err := config.Profile.Validate(); err != nil {
 		return nil, err
@@ -130,8 +132,14 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		f.trace = &trace{buffer: bufio.NewWriter(config.Trace)}
 	}
 	f.paceDownloads()
+	f.agents.Go(f.watchLags)
 	f.waiting.Store(int64(len(seats)) + 1)
 	for i, s := range seats {
+		if s.JoinsAt > 0 {
+			f.agents.Go(func() { f.fillLater(s, &f.seated[i]) })
+			f.noteWelcomed()
+			continue
+		}
 		select {
 		case f.joining <- struct{}{}:
 			f.agents.Go(func() { f.fill(s, &f.seated[i]) })
@@ -173,7 +181,8 @@ func (f *Fleet) open() (err error) {
 		return errors.Join(err, os.RemoveAll(f.dir))
 	}
 	tlsConfig := pki.ClientTLS(f.config.Invite.CAPin)
-	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519} // the cheapest, for thousands of handshakes on one machine
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}        // the cheapest, for thousands of handshakes on one machine
+	tlsConfig.DynamicRecordSizingDisabled = f.config.Profile.Lean // or each of its first answers takes several writes
 	transport := agent.NewTransport(tlsConfig)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -216,6 +225,17 @@ func (f *Fleet) sinceReady() time.Duration {
 		return time.Since(f.readyAt)
 	default:
 		return 0
+	}
+}
+
+// fillLater is for a seat of the rush.
+func (f *Fleet) fillLater(s Seat, seated *atomic.Pointer[standIn]) {
+	select {
+	case <-f.ready:
+	case <-f.ctx.Done():
+	}
+	if wait.For(f.ctx, s.JoinsAt-f.sinceReady()) && f.ctx.Err() == nil {
+		f.fill(s, seated)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -16,7 +17,7 @@ const (
 	waitBuckets        = 20 * bucketsPerDoubling
 )
 
-// Waits counts the times from first sending an answer to its durable acknowledgement.
+// Waits counts times, such as those from first sending an answer to its durable acknowledgement.
 type Waits [waitBuckets]int64
 
 // Plus adds sign times other's counts.
@@ -27,7 +28,7 @@ func (w Waits) Plus(sign int64, other Waits) Waits {
 	return w
 }
 
-// Count returns how many answers were acknowledged.
+// Count returns how many there are.
 func (w Waits) Count() (total int64) {
 	for _, count := range w {
 		total += count
@@ -58,6 +59,14 @@ func (c *waitCounter) read() (w Waits) {
 		w[i] = c[i].Load()
 	}
 	return w
+}
+
+// watchLags finds how late this process's timers are. When they are late, its stand-ins are slower than their profile.
+func (f *Fleet) watchLags() {
+	const every = 20 * time.Millisecond
+	for asked := time.Now(); wait.For(f.ctx, every); asked = time.Now() {
+		f.lags.add(time.Since(asked) - every)
+	}
 }
 
 // A stopwatch times one stand-in's answers, across its connections.

@@ -44,20 +44,27 @@ func (l *liar) awake() bool { return l.in.fleet.sinceReady() >= l.in.seat.Liars.
 
 // rework may falsify a shard's outputs. It reports whether to answer without the seat's delay.
 func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
-	if !l.awake() {
-		return false
+	chosen, hurry := l.choose(wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}, shard.Index)
+	if chosen != 0 {
+		outputs[0] = falsify(shard.Job.Contract.Outputs[0], outputs[0], chosen)
 	}
-	group, key := l.in.seat.Liars, wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}
-	first := shard.Index == shard.Block.Start
+	return hurry
+}
+
+// choose returns the twist for one of a block's shards, or zero for the truth.
+func (l *liar) choose(key wire.BlockKey, shard uint64) (chosen twist, hurry bool) {
+	if !l.awake() {
+		return 0, false
+	}
+	group, first := l.in.seat.Liars, shard == key.Start
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var chosen twist
 	switch {
 	case group.Kind == Always:
 		chosen = alwaysTwist
 	case group.Kind == Flaky && l.flakes.Float64() < group.Rate:
 		chosen = firstFlakyTwist + twist(l.flakes.Int32())
-	case group.Kind == SameBug && l.in.fleet.config.Profile.random(forBug, shard.Index).Float64() < group.Rate:
+	case group.Kind == SameBug && l.in.fleet.config.Profile.random(forBug, shard).Float64() < group.Rate:
 		chosen = bugTwist
 	case group.Kind == Plotter && first && l.plotter.lies(key):
 		chosen, hurry = plotTwist, true
@@ -67,9 +74,8 @@ func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
 	}
 	if chosen != 0 {
 		l.spoiled[key] = true
-		outputs[0] = falsify(shard.Job.Contract.Outputs[0], outputs[0], chosen)
 	}
-	return hurry
+	return chosen, hurry
 }
 
 func (l *liar) noteSent(frame *wire.FromAgent) {

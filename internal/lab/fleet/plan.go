@@ -28,6 +28,7 @@ const (
 	forOffices
 	forRhythm
 	forBuilds
+	forRush
 )
 
 func (p Profile) random(use purpose, number uint64) *rand.Rand {
@@ -76,7 +77,7 @@ func (p Profile) Offered(from, to time.Duration) (seconds float64) {
 	for _, s := range p.Seats() {
 		gone, back := s.Exodus.absence()
 		rhythm := p.Rhythm(s)
-		seconds += float64(s.Slots) * (rhythm.Work(from, min(to, gone)) + rhythm.Work(max(from, back), to))
+		seconds += float64(s.Slots) * (rhythm.Work(max(from, s.JoinsAt), min(to, gone)) + rhythm.Work(max(from, s.JoinsAt, back), to))
 	}
 	return seconds
 }
@@ -111,6 +112,8 @@ type Seat struct {
 	Build  Build
 	Liars  *Liars  // nil for an honest seat
 	Exodus *Exodus // nil if it stays; its After is this seat's own
+	// JoinsAt is zero unless the seat is part of the rush.
+	JoinsAt time.Duration
 }
 
 // Kind is empty for an honest seat.
@@ -165,6 +168,10 @@ func (p Profile) Seats() []Seat {
 			own.After.Duration += exodus.Over.Duration / time.Duration(len(going)) * time.Duration(turn)
 			seats[number].Exodus = &own
 		}
+	}
+	rushing := dealer(forRush)(p.headCount(p.Rush.Share))
+	for turn, number := range rushing {
+		seats[number].JoinsAt = max(p.Rush.After.Duration+p.Rush.Over.Duration/time.Duration(len(rushing))*time.Duration(turn), 1)
 	}
 	deal = dealer(forBuilds)
 	for _, number := range deal(p.headCount(p.WithoutCgo)) {

@@ -36,6 +36,8 @@ const (
 type Profile struct {
 	Agents int   `toml:"agents"`
 	Seed   int64 `toml:"seed"`
+	// Lean stand-ins cost far less than real agents, and run only the benchmarks' own kernels.
+	Lean bool `toml:"lean,omitempty"`
 	// A shard takes ShardTime × cost ÷ speed, or the kernel's own time if that is longer.
 	ShardTime Duration `toml:"shard_time"`
 	// Each agent draws one of Slots. With none it has one slot.
@@ -69,8 +71,12 @@ type Profile struct {
 
 	Offices Offices  `toml:"offices,omitempty"`
 	Links   Links    `toml:"links,omitempty"`
+	Rush    Rush     `toml:"rush,omitempty"`
 	Exodus  []Exodus `toml:"exodus,omitempty"`
 	Liars   []Liars  `toml:"liars,omitempty"`
+
+	// SpeedUp is the product of the factors that [Profile.SpedUp] has been given, or zero. The pool's rules are to be as much faster.
+	SpeedUp float64 `toml:"-"`
 
 	jobSalt uint64 // see [Profile.ForJob]
 }
@@ -81,6 +87,13 @@ type Offices struct {
 	// Share of the agents are in all offices together, and Largest in the first. Sizes fall on a Zipf curve.
 	Share   float64 `toml:"share"`
 	Largest float64 `toml:"largest"`
+}
+
+// Rush is a share of the agents that the fleet starts without. They join as newcomers, evenly over a time.
+type Rush struct {
+	After Duration `toml:"after"`
+	Share float64  `toml:"share"`
+	Over  Duration `toml:"over"`
 }
 
 // Exodus is a share of the agents that vanish together, and are not replaced.
@@ -186,6 +199,7 @@ func (p Profile) Validate() error {
 		within("platforms", float64(p.Platforms), 0, maxAgents),
 		within("without_cgo", p.WithoutCgo, 0, 1),
 		within("older", p.Older, 0, 1),
+		within("rush.share", p.Rush.Share, 0, 1),
 		p.Offices.validate(),
 		within("links.gateways_mbit", p.Links.GatewaysMbit, 0, maxMbit),
 		within("links.office_mbit", p.Links.OfficeMbit, 0, maxMbit),
@@ -207,6 +221,9 @@ func (p Profile) Validate() error {
 	}
 	if p.DriftSigma > 0 && p.DriftEvery.Duration < time.Millisecond {
 		errs = append(errs, errors.New("drift_sigma needs a drift_every of at least 1ms"))
+	}
+	if p.Lean && p.Links.Limited() {
+		errs = append(errs, errors.New("lean stand-ins fetch no inputs, so they take no [links]"))
 	}
 	for _, exodus := range p.Exodus {
 		errs = append(errs, within("exodus.share", exodus.Share, 0, 1))
@@ -247,6 +264,9 @@ func within(key string, value, least, most float64) error {
 	}
 	return fmt.Errorf("%s is %v, but must be from %.0f to %.0f", key, value, least, most)
 }
+
+// FirstAgents returns how many the fleet starts with.
+func (p Profile) FirstAgents() int { return p.Agents - p.headCount(p.Rush.Share) }
 
 // headCount returns a share of the agents, rounded up.
 func (p Profile) headCount(share float64) int {

@@ -23,6 +23,8 @@ type Report struct {
 	Left        uint64 `json:"left"`
 	Stalls      uint64 `json:"stalls"`
 	Waits       Waits  `json:"waits"`
+	// Lags say how late the timers of the fleet's processes have been.
+	Lags Waits `json:"lags"`
 	// Liars are those that have sent a wrong answer, by worker.
 	Liars []Liar `json:"liars,omitempty"`
 }
@@ -33,7 +35,7 @@ func (r Report) Plus(other Report) Report {
 		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
 		Slots: r.Slots + other.Slots, BusySlots: r.BusySlots + other.BusySlots, Census: r.Census.Plus(other.Census),
 		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
-		Waits: r.Waits.Plus(1, other.Waits), Liars: slices.Concat(r.Liars, other.Liars),
+		Waits: r.Waits.Plus(1, other.Waits), Lags: r.Lags.Plus(1, other.Lags), Liars: slices.Concat(r.Liars, other.Liars),
 	}
 }
 
@@ -51,7 +53,7 @@ func (f *Fleet) Report() Report {
 	report := Report{
 		Agents: len(f.seated), Census: f.takeCensus(), Bytes: f.bytes.Load(), Shards: f.shards.Load(),
 		Slots: f.slots.offered.Load(), BusySlots: f.slots.busy.Load(),
-		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(),
+		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(), Lags: f.lags.read(),
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -84,6 +85,14 @@ func Brisk() Run {
 	return r
 }
 
+// Surge is [Field] at its true pace, with shards of 2 s. Newcomers make it ten times as large within ten minutes.
+func Surge() Run {
+	r := Field()
+	r.Name, r.SpeedUp, r.Fleet.ShardTime, r.Fleet.Agents, r.Fleet.Lean = "surge", 1, Duration{2 * time.Second}, 400_000, true
+	r.Fleet.Rush = Rush{After: Duration{time.Minute}, Over: Duration{10 * time.Minute}, Share: 0.9}
+	return r
+}
+
 // Noisy is [Field] with no liars, but every machine is wrong on one run in 500.
 func Noisy() Run {
 	r := Field()
@@ -127,7 +136,8 @@ func (r Run) JobNames() []string {
 // SpedUp returns the same fleet, with all its times shorter by a factor.
 func (p Profile) SpedUp(factor float64) Profile {
 	p.Exodus, p.Liars = slices.Clone(p.Exodus), slices.Clone(p.Liars)
-	times := []*Duration{&p.ShardTime, &p.StallFor, &p.PauseFor, &p.DriftEvery}
+	p.SpeedUp = cmp.Or(p.SpeedUp, 1) * factor
+	times := []*Duration{&p.ShardTime, &p.StallFor, &p.PauseFor, &p.DriftEvery, &p.Rush.After, &p.Rush.Over}
 	for i := range p.Exodus {
 		times = append(times, &p.Exodus[i].After, &p.Exodus[i].Over, &p.Exodus[i].AwayFor)
 	}

@@ -32,6 +32,14 @@ func (m *slotMeter) addRunning(shards int) {
 	m.set(m.offered, m.running+shards)
 }
 
+func (m *slotMeter) setRunning(shards int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if shards != m.running {
+		m.set(m.offered, shards)
+	}
+}
+
 func (m *slotMeter) set(offered, running int) {
 	m.totals.offered.Add(int64(offered - m.offered))
 	m.totals.busy.Add(int64(min(offered, running) - min(m.offered, m.running)))

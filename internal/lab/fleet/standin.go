@@ -28,6 +28,7 @@ type standIn struct {
 	ctx    context.Context // ends when it vanishes
 	vanish context.CancelFunc
 	agent  *agent.Agent
+	lean   *lean // nil unless the profile asks for it
 	clock  clock
 	steady clock // never frozen
 	pace   pace
@@ -47,11 +48,14 @@ type standIn struct {
 }
 
 func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
-	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
+	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0 && s.JoinsAt == 0}
 	in.slots.totals = &f.slots
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
 	if f.trace != nil {
 		in.tracer = &tracer{in: in}
+	}
+	if f.config.Profile.Lean {
+		in.lean = newLean(in)
 	}
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
@@ -84,7 +88,18 @@ func (in *standIn) setPaused(paused bool) {
 		capacity.Slots = 0
 	}
 	in.slots.offer(capacity.Slots)
+	if in.lean != nil {
+		in.lean.setPaused(paused)
+	}
 	in.agent.SetCapacity(capacity)
+}
+
+// working returns the clock by which its shards run.
+func (in *standIn) working() *clock {
+	if in.fleet.config.Profile.StallNetworkOnly {
+		return &in.steady
+	}
+	return &in.clock
 }
 
 // live runs the agent and deals it its stalls and pauses. It reports whether the agent left, to be replaced.
@@ -169,10 +184,7 @@ func (in *standIn) noteLink(link agent.Link) {
 
 // Run implements [agent.Runner]. The kernel runs, and the stand-in sleeps for the rest of the time that its seat would take.
 func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, error) {
-	working := &in.clock
-	if in.fleet.config.Profile.StallNetworkOnly {
-		working = &in.steady
-	}
+	working := in.working()
 	if err := cmp.Or(in.awaitInputs(ctx, shard.Job), working.thaw(ctx)); err != nil {
 		return sandbox.Result{}, err
 	}
@@ -181,7 +193,7 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	// A pause is part of the seat's rhythm. It must not hold up the kernel, which all stand-ins share.
 	gate := shard.Gate
 	shard.Gate = nil
-	called, takes := working.now(), in.timeFor(shard)
+	called, takes := working.now(), in.timeFor(shard.Job.Contract, shard.Index)
 	if err := working.sleepUntil(ctx, called.Add(sleepFirst(shard.Job.Contract, takes))); err != nil {
 		return sandbox.Result{}, err
 	}
@@ -207,13 +219,12 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 }
 
 // timeFor returns how long the stand-in's seat would take for a shard that starts now.
-func (in *standIn) timeFor(shard agent.Shard) time.Duration {
+func (in *standIn) timeFor(terms *contract.Contract, shard uint64) time.Duration {
 	profile := &in.fleet.config.Profile
 	if profile.ShardTime.Duration == 0 {
 		return 0
 	}
-	terms := shard.Job.Contract
-	now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.ForJob(terms.Seed).Cost(shard.Index, terms.Shards)
+	now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.ForJob(terms.Seed).Cost(shard, terms.Shards)
 	return in.rhythm.Finish(now, work) - now
 }
 

@@ -118,3 +118,20 @@ func TestRechecksLeaveMostOfABusyPoolToNewJobs(t *testing.T) {
 		t.Error("the rechecks did not end while the large job ran")
 	}
 }
+
+func TestSpedUpRulesChargeTheNextJobForChecksAsAtTheTruePace(t *testing.T) {
+	t.Parallel()
+	const shards = 8000
+	checked := func(speedUp float64) uint64 {
+		config := warmFleet(100, 1)
+		config.Tuning.SpeedUp = speedUp
+		s := New(config)
+		first := s.Submit(Order{Shards: shards})
+		s.Finish(first)
+		s.Finish(s.Submit(Order{Shards: shards}))
+		return s.Ledger().Job(first.ID).Runs() - first.Runs
+	}
+	if hidden, shown := checked(1), checked(fleet.Quick().SpeedUp); hidden > shards/10 || shown < shards/2 {
+		t.Errorf("during the next job, %d of %d shards were checked under the real rules, and %d under sped-up ones", hidden, shards, shown)
+	}
+}

@@ -40,6 +40,9 @@ type Job struct {
 	Submitted, Nearly, Ended time.Duration
 	// Runs counts the shard runs that were reported, and Computed also those of cancelled leases.
 	Runs, Computed uint64
+	// LaterRuns were reported after its result, the last by the time Checked. Only a [Race] counts them.
+	LaterRuns uint64
+	Checked   time.Duration
 	// Assigned counts the shard runs that were begun on an assigned engine, by its number.
 	Assigned [quorum.Interpreter + 1]uint64
 	// Accepted shards have had a quorum.

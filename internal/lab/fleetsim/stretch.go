@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +33,8 @@ type Race struct {
 	AnyPairs bool
 	// Screening adds a last job, at that assurance.
 	Screening bool
+	// AwaitChecks lets the pool finish its later checks after the last job.
+	AwaitChecks bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
 	Upset Upset
 }
@@ -64,6 +67,9 @@ type Lap struct {
 	Bound        Spread `json:"bound"`
 	Seconds      Spread `json:"seconds"`
 	RunsPerShard Spread `json:"runs_per_shard"`
+	// RunsWithChecks adds the runs since its seal, the last of which came CheckedSeconds after its submission.
+	RunsWithChecks Spread `json:"runs_with_checks"`
+	CheckedSeconds Spread `json:"checked_seconds"`
 	// Catches are those on its blocks. Each may cost its later blocks a third vote.
 	Catches Spread `json:"catches"`
 	// TailSeconds is the time from 99% to the result.
@@ -142,6 +148,9 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 			}
 			timings[seed-firstSeed] = append(timings[seed-firstSeed], t)
 		}
+		if r.AwaitChecks {
+			s.awaitChecks()
+		}
 		return nil
 	})
 	if err != nil {
@@ -175,20 +184,22 @@ func lapsOf(names []string, timings [][]timing) (laps []Lap) {
 
 func lapOf(name string, timings []timing) Lap {
 	lap := Lap{
-		Job:           name,
-		Stretch:       spreadOf(timings, func(t timing) float64 { return t.stretch }),
-		Bound:         spreadOf(timings, timing.Bound),
-		Seconds:       spreadOf(timings, func(t timing) float64 { return t.Took().Seconds() }),
-		RunsPerShard:  spreadOf(timings, timing.RunsPerShard),
-		Catches:       spreadOf(timings, func(t timing) float64 { return float64(t.catches) }),
-		TailSeconds:   spreadOf(timings, func(t timing) float64 { return (t.Ended - t.Nearly).Seconds() }),
-		Provisional:   spreadOf(timings, func(t timing) float64 { return t.provisional }),
-		Messages:      spreadOf(timings, func(t timing) float64 { return float64(t.messages) }),
-		PeakMessages:  spreadOf(timings, func(t timing) float64 { return float64(t.peak) }),
-		ExpiredShards: spreadOf(timings, func(t timing) float64 { return float64(t.expired) }),
-		DownloadBytes: spreadOf(timings, func(t timing) float64 { return t.downloaded }),
-		DiskBytes:     spreadOf(timings, func(t timing) float64 { return float64(t.disk) }),
-		LateAnswers:   spreadOf(timings, func(t timing) float64 { return float64(t.late) }),
+		Job:            name,
+		Stretch:        spreadOf(timings, func(t timing) float64 { return t.stretch }),
+		Bound:          spreadOf(timings, timing.Bound),
+		Seconds:        spreadOf(timings, func(t timing) float64 { return t.Took().Seconds() }),
+		RunsPerShard:   spreadOf(timings, timing.RunsPerShard),
+		RunsWithChecks: spreadOf(timings, func(t timing) float64 { return float64(t.Runs+t.LaterRuns) / float64(t.Shards) }),
+		CheckedSeconds: spreadOf(timings, func(t timing) float64 { return (max(t.Checked, t.Ended) - t.Submitted).Seconds() }),
+		Catches:        spreadOf(timings, func(t timing) float64 { return float64(t.catches) }),
+		TailSeconds:    spreadOf(timings, func(t timing) float64 { return (t.Ended - t.Nearly).Seconds() }),
+		Provisional:    spreadOf(timings, func(t timing) float64 { return t.provisional }),
+		Messages:       spreadOf(timings, func(t timing) float64 { return float64(t.messages) }),
+		PeakMessages:   spreadOf(timings, func(t timing) float64 { return float64(t.peak) }),
+		ExpiredShards:  spreadOf(timings, func(t timing) float64 { return float64(t.expired) }),
+		DownloadBytes:  spreadOf(timings, func(t timing) float64 { return t.downloaded }),
+		DiskBytes:      spreadOf(timings, func(t timing) float64 { return float64(t.disk) }),
+		LateAnswers:    spreadOf(timings, func(t timing) float64 { return float64(t.late) }),
 	}
 	lap.Provisional.Worst = lap.Provisional.Median
 	for _, t := range timings {
@@ -213,6 +224,7 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 		before := s.messageCount
 		s.RunUntil(s.config.Fleet.ShardTime.Duration, t.Done)
 		t.messages, t.peak = t.messages+s.messageCount-before, max(t.peak, s.messageCount-before)
+		s.countLaterRuns()
 		firstShards = append(firstShards, s.firstShards(t.Job))
 	}
 	t.provisional = float64(firstShards[(len(firstShards)-1)/2]) / float64(t.Shards)
@@ -225,6 +237,30 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 		t.expired, t.late = t.expired-expired, t.late-late
 	}
 	return t
+}
+
+// countLaterRuns brings the ended jobs' checks up to date.
+func (s *Sim) countLaterRuns() {
+	for _, j := range s.jobs {
+		if s.leader == nil || !j.Done() {
+			continue
+		}
+		if stored := s.Ledger().Job(j.ID); stored != nil && stored.Runs() > j.Runs+j.LaterRuns {
+			j.LaterRuns, j.Checked = stored.Runs()-j.Runs, s.now
+		}
+	}
+}
+
+// awaitChecks lets time pass until no seal needs any, or none has been answered for ten shard times.
+func (s *Sim) awaitChecks() {
+	step := s.config.Fleet.ShardTime.Duration + time.Millisecond
+	for last := s.now; s.leader != nil && s.now < last+10*step && !s.cancelled() && len(s.Ledger().JobsToCheck(math.MaxUint64, 1)) > 0; {
+		s.Run(step)
+		s.countLaterRuns()
+		for _, j := range s.jobs {
+			last = max(last, j.Checked)
+		}
+	}
 }
 
 // submitParts splits an order among some analysts, and returns a job that stands for all of them.
