@@ -142,7 +142,7 @@ func (c *Client) DeleteRuns(ctx context.Context, id, runs string) error {
 
 // Uphold is an operator's. It lifts the dispute of a job whose result a vouched job has sealed since.
 func (c *Client) Uphold(ctx context.Context, id string) error {
-	return c.do(ctx, request{method: http.MethodPost, path: jobPath(id) + "/uphold"})
+	return c.do(ctx, request{method: http.MethodDelete, path: "/disputes" + segment(id)})
 }
 
 // Export writes the one file from which anyone can replay a sealed job. After

@@ -152,7 +152,7 @@ func (r *sealing) searchesSources(s *sealer) bool {
 	recall, done := r.ledger.SearchSources(s.job, &s.sources)
 	if recall != nil {
 		s.underWay++
-		r.Core.Propose(&schema.Command{Op: &schema.Command_Recall{Recall: recall}}, func(outcome ledger.Outcome) {
+		r.Propose(&schema.Command{Op: &schema.Command_Recall{Recall: recall}}, func(outcome ledger.Outcome) {
 			s.underWay--
 			if outcome.Err != nil {
 				s.sources = ledger.SourceSearch{}

@@ -46,8 +46,11 @@ func (s Status) AllSupport(version uint32) bool {
 	return !slices.ContainsFunc(s.Members, func(m Member) bool { return m.Version < version && (m.ID != 0 || m.Version != 0) })
 }
 
-// describe adds what this member knows of another's program and state.
+// describe adds what this member knows of another's program, clock and state.
 func (n *Node) describe(m *Member) {
+	if p := n.peerNamed(m.Name); p != nil {
+		m.Clock = p.clock
+	}
 	if m.Name == n.cfg.Name {
 		m.Version, m.Differences = n.cfg.Version, n.differences
 	} else if p := n.peerNamed(m.Name); n.present(p) {

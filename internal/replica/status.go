@@ -91,9 +91,6 @@ func (n *Node) Status() Status {
 		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
 		s.Members[i].Damage = n.damageOf(m.Name).Why
 		n.describe(&s.Members[i])
-		if p != nil {
-			s.Members[i].Clock = p.clock
-		}
 	}
 	leader := n.leaderPeer()
 	if leader != nil {
