@@ -9,13 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // ServeLink serves a gateway's link. The caller lets nobody else in.
-func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
+func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request, gateway string) {
 	w.Header().Set(wire.PaddingHeader, r.Header.Get(wire.PaddingHeader))
 	conn, err := socket.Accept(w, r)
 	if err != nil {
@@ -34,7 +33,7 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 			}
 		})
 	})
-	defer c.links.add(link, pki.PeerOf(r).Name)()
+	defer c.links.add(link, gateway)()
 	ctx, end := context.WithCancelCause(r.Context())
 	go func() { end(c.writeLink(ctx, conn, link, wake)) }()
 	go func() { end(c.readLink(conn, link)) }()

@@ -118,7 +118,9 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, sta
 	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, peer.Handler(c.DoTask)))
 	nodes.Handle("POST "+coordinator.RevokedPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerRevoked)))
 	nodes.Handle("POST "+coordinator.OpinionPath, pki.Only(pki.Coordinator, peer.Handler(c.GiveOpinion)))
-	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(c.ServeLink)))
+	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c.ServeLink(w, r, pki.PeerOf(r).Name)
+	})))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(c, files.Store{Node: c}))
 	nodes.Handle("GET "+wire.LinkKeptPath+"{job}/{input}/{part}", forGateways(c, files.NewParts(c)))
 	nodes.Handle("POST "+wire.LinkDeletedPath, forGateways(c, peer.Handler(c.AnswerDeleted)))
