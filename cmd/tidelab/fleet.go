@@ -152,7 +152,7 @@ func (f *fleetCommand) invite(cmd *cobra.Command, config *fleet.Config) (err err
 		}
 		return err
 	}
-	config.Salt = []byte(config.Operator.CAPin)
+	config.Salt, config.OperatorFile = []byte(config.Operator.CAPin), f.operator
 	config.Invite, err = fleet.Invite(cmd.Context(), config.Operator)
 	return err
 }

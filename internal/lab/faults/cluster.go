@@ -77,6 +77,9 @@ func startCluster(ctx context.Context, options Options, record *history.Recorder
 	return c, c.awaitBack(ctx, c.servers())
 }
 
+// operatorFile is the config with which the fleet invites its newcomers.
+func (c *cluster) operatorFile() string { return filepath.Join(c.dir, launch.OperatorFile) }
+
 func numbered(prefix string, count int) (names []string) {
 	for i := range count {
 		names = append(names, fmt.Sprint(prefix, i+1))

@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -75,20 +76,32 @@ func Run(ctx context.Context, options Options, record *history.Recorder) error {
 		return err
 	}
 	c.analyst = newLogin(c.plan.ClientConfig(account.Token))
-	return observe(ctx, c.analyst, c.operator.client().Config(), options, record, func() { runStorm(ctx, c, options) })
+	if err := c.operator.current().Save(c.operatorFile()); err != nil {
+		return err
+	}
+	return observe(ctx, c.analyst, c.operatorFile(), options, record, func() { runStorm(ctx, c, options) })
 }
 
 // Record only records the clients of a pool that runs elsewhere, and whose faults come from outside.
 // It needs the operator's config only to invite a fleet.
 func Record(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder) error {
+	dir, err := os.MkdirTemp("", "tidelab-operator-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	operatorFile := filepath.Join(dir, launch.OperatorFile)
+	if err := operator.Save(operatorFile); err != nil {
+		return err
+	}
 	analyst.ReceiptPath = "" // each client shows its own last receipt
-	return observe(ctx, newLogin(analyst), operator, options, record, func() { wait.For(ctx, options.Duration) })
+	return observe(ctx, newLogin(analyst), operatorFile, options, record, func() { wait.For(ctx, options.Duration) })
 }
 
-func observe(ctx context.Context, analyst *login, operator client.Config, options Options, record *history.Recorder, during func()) error {
+func observe(ctx context.Context, analyst *login, operatorFile string, options Options, record *history.Recorder, during func()) error {
 	fleetRuns := func() uint64 { return 0 }
 	if options.Fleet.Agents > 0 {
-		volunteers, err := startFleet(ctx, operator, options)
+		volunteers, err := startFleet(ctx, operatorFile, options)
 		if err != nil {
 			return err
 		}
@@ -109,17 +122,17 @@ func observe(ctx context.Context, analyst *login, operator client.Config, option
 }
 
 // startFleet gives it a process of its own. In this one, the clients that are timed would queue behind its agents.
-func startFleet(ctx context.Context, operator client.Config, options Options) (fleet.Processes, error) {
+func startFleet(ctx context.Context, operatorFile string, options Options) (fleet.Processes, error) {
 	dir, err := os.MkdirTemp("", "tidelab-fleet-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	config, profile := filepath.Join(dir, "operator.toml"), filepath.Join(dir, "fleet.toml")
-	if err := errors.Join(operator.Save(config), options.Fleet.Save(profile)); err != nil {
+	profile := filepath.Join(dir, "fleet.toml")
+	if err := options.Fleet.Save(profile); err != nil {
 		return nil, err
 	}
-	volunteers, err := fleet.Spawn(options.Tidelab, options.Fleet.Agents, options.Log, "--operator", config, "--profile", profile)
+	volunteers, err := fleet.Spawn(options.Tidelab, options.Fleet.Agents, options.Log, "--operator", operatorFile, "--profile", profile)
 	for ; err == nil && !volunteers.Ready(); time.Sleep(fleet.ReportEvery) {
 		err = cmp.Or(ctx.Err(), volunteers.Err())
 	}

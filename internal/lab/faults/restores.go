@@ -122,7 +122,7 @@ func restore(s *strike) (err error) {
 	if _, err = s.onHost(first, "recover"); err != nil {
 		return err
 	}
-	return s.reissue()
+	return errors.Join(s.reissue(), s.operator.current().Save(s.operatorFile()))
 }
 
 var printedToken = regexp.MustCompile(`(?m)^token = '(\w+)'$`)

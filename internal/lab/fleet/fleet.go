@@ -50,6 +50,8 @@ type Config struct {
 	Invite pki.Invite
 	// Operator is the client config that invites each office. A fleet without offices needs none.
 	Operator client.Config
+	// OperatorFile, if set, is where that came from. A restore ends the invitations, so the fleet makes new ones once the file has another token.
+	OperatorFile string
 	// Salt and the profile's seed decide the identities that the fleet starts with.
 	Salt []byte
 	// Tamper, if set, wraps each connection of the agent with a key.
@@ -85,6 +87,8 @@ type Fleet struct {
 	bytes, shards, connections, left, stalls atomic.Uint64
 	waits, lags                              waitCounter
 	slots                                    slotTotals
+
+	inviting sync.Mutex // guards the secrets, once the fleet runs
 
 	mu    sync.Mutex
 	liars map[uint32]*Liar
@@ -245,6 +249,9 @@ func (f *Fleet) fill(s Seat, seated *atomic.Pointer[standIn]) {
 	seed := contract.HashOf(fmt.Appendf(nil, "tidelab/key/%x/%d/%d", f.config.Salt, f.config.Profile.Seed, s.Number))
 	key := ed25519.NewKeyFromSeed(seed[:])
 	for generation := 0; ; generation++ {
+		if generation > 0 {
+			f.inviteAnewIfRestored()
+		}
 		in := f.newStandIn(s, generation, key)
 		seated.Store(in)
 		if !in.live(fate) {

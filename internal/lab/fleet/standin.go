@@ -63,7 +63,7 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 	name := fmt.Sprintf("seat-%d.%d", s.Number, generation)
 	in.agent = agent.New(agent.Config{
 		Key:        key,
-		Invitation: f.secrets[s.Office],
+		Invitation: f.secretOf(s.Office),
 		Name:       name,
 		Version:    agent.Version(),
 		Capacity:   in.capacity(),
