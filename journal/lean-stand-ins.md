@@ -11,3 +11,14 @@
 A slot is only the time at which its shard ends. A block's value is computed in one go, by the same kernel written in Go, which a test compares with the sandbox's. A map's hash is computed once in each process, and the map again only for a voter who is asked for it.
 
 **What it costs.** The rules for leases, acknowledgements and pauses now stand twice, in `agent/lease.go` and `lab/fleet/lean.go`. The gateways serve no kernels to such a fleet.
+
+**What it saves is less than the trial's.** Two runs of `bench field --agents 1000 --shards 15000 --faster 4 --jobs 1` went at once against release 0.7.0, on five cores whose host held back half of their time. So only the ratios count.
+
+| | Real agents | Lean |
+|---|---|---|
+| The fleet's CPU time | 15.8 s | 11.2 s |
+| Its peak memory, most of which is garbage | 744 MiB | 406 MiB |
+| Runs a shard | 2.85 | 2.83 |
+| The servers' CPU time | 35.6 s | 33.9 s |
+
+Nearly every block there had one shard, which is the worst case: over half of a lean vote's time is in the socket, TLS and the WebSocket library. Larger blocks and maps should gain more, but were not measured. A leaner socket is the next step if the fleet is still the limit.
