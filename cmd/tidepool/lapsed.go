@@ -69,7 +69,7 @@ func newWorkerConfirmCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !all && len(args) == 0 {
+			if !all && len(args) == 0 || len(page.Workers) == 0 {
 				return show(cmd, writeUnconfirmed)(page, nil)
 			}
 			for i, worker := range page.Workers {
