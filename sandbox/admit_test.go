@@ -135,3 +135,9 @@ func TestLoadRefusesWhatTheContractDoesNotName(t *testing.T) {
 		}
 	}
 }
+
+// A main that works with floats and ends in exit(0) compiles to this.
+func TestAFunctionWithAResultMayNeverReturn(t *testing.T) {
+	admitText(t, `(module (memory (export "memory") 1) (func (export "_start"))
+		(func (param f64) (result f64 i32) (f64.store (i32.const 0) (f64.sqrt (local.get 0))) unreachable))`)
+}

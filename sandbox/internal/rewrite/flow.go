@@ -56,7 +56,7 @@ func trace(m *wasm.Module, f *wasm.Function, body wasm.Body) (g *graph, ok bool)
 			}
 		}
 	}
-	t.blocks = []block{{op: wasm.Block, arity: len(signature.Results)}}
+	t.blocks = []block{{op: wasm.Block, arity: len(signature.Results), results: len(signature.Results)}}
 	for i, in := range body.Instructions {
 		if t.step(int32(i), in); t.steps < 0 {
 			return nil, false
