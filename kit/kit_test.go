@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,10 +33,10 @@ func needsKit(t *testing.T) {
 	}
 }
 
-func libraries(t *testing.T) string {
+func libraries(t *testing.T, language string) string {
 	t.Helper()
 	needsKit(t)
-	return strings.TrimSpace(string(must(exec.Command("./libraries", "c").Output())))
+	return strings.TrimSpace(string(must(exec.Command("./libraries", language).Output())))
 }
 
 func build(t *testing.T, compiler string, args ...string) string {
@@ -51,11 +52,16 @@ func build(t *testing.T, compiler string, args ...string) string {
 // logOf runs a kernel, which writes no output, and returns what it printed and why its shard failed.
 func logOf(t *testing.T, kernel, arg string, workdir bool) (string, error) {
 	t.Helper()
-	text := fmt.Appendf(nil, "kernel = %q\nargs = [%q]\nworkdir = %v\nseed = 1\nshards = 1\noutputs.none.reduce = 'files'", kernel, arg, workdir)
-	if err := os.WriteFile(kernel+".toml", text, 0o644); err != nil {
+	return logOfJob(t, fmt.Sprintf("kernel = %q\nargs = [%q]\nworkdir = %v", kernel, arg, workdir))
+}
+
+func logOfJob(t *testing.T, settings string) (string, error) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "job.toml")
+	if err := os.WriteFile(file, []byte(settings+"\nseed = 1\nshards = 1\noutputs.none.reduce = 'files'"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	job := must(jobfile.Load(kernel + ".toml"))
+	job := must(jobfile.Load(file))
 	program := must(sandbox.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, nil))
 	defer program.Close()
 	_, err := program.Run(t.Context(), 0, sandbox.RunOptions{})
@@ -98,7 +104,7 @@ func TestAModelsLibraryComesBeforeTheKits(t *testing.T) {
 }
 
 func TestOptionsAreFoundAsOnLinux(t *testing.T) {
-	compareWithNative(t, "testdata/options.c", "-lc", filepath.Join(libraries(t), "lib/wasm64-wasi/libc.a"))
+	compareWithNative(t, "testdata/options.c", "-lc", filepath.Join(libraries(t, "c"), "lib/wasm64-wasi/libc.a"))
 	source := filepath.Join(t.TempDir(), "model.c")
 	const late = `int main(void) { char *args[] = {"model", "town.cfg", "-v", 0}; printf("%d\n", getopt(3, args, "v")); }`
 	for _, text := range []string{
@@ -134,7 +140,13 @@ func compareWithNative(t *testing.T, source string, kitFlags ...string) {
 	native := exec.Command(build(t, nativeCompiler, source, "-lm"))
 	native.Dir = t.TempDir()
 	want := string(must(native.Output()))
-	if got, err := logOf(t, build(t, kitCompiler, append([]string{source}, kitFlags...)...), "", true); got != want {
+	got, err := logOf(t, build(t, kitCompiler, append([]string{source}, kitFlags...)...), "", true)
+	checkSameLog(t, got, want, err)
+}
+
+func checkSameLog(t *testing.T, got, want string, err error) {
+	t.Helper()
+	if got != want {
 		t.Errorf("the kernel ended with %v, and differs from the native build:\n%s", err, diff.Diff("native", []byte(want), "kernel", []byte(got)))
 	}
 }
@@ -228,4 +240,9 @@ func TestEveryAccessToMemoryIsLowered(t *testing.T) {
 	if got, err := logOf(t, build(t, "./cc", "-mbulk-memory", "-mnontrapping-fptoint", "testdata/accesses.c"), "", false); got != "0 were wrong\n" {
 		t.Errorf("got %q and %v", got, err)
 	}
+}
+
+func TestALongCommandLinks(t *testing.T) {
+	args := slices.Repeat([]string{"-L" + strings.Repeat("folder/", 20)}, 1000)
+	compareWithNative(t, "testdata/random.c", args...)
 }

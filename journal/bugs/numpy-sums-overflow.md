@@ -4,8 +4,6 @@ A reviewer, a model, found that the manual only warned of this. A sum of 7,500,0
 
 **Cause.** numpy's default integer is a `long`, which has 32 bits in a kernel.
 
-**Fix.** [The manual's build](../../docs/numpy.md) gives sums 64 bits, and has other signed overflow fail the shard. Users must build their interpreter again.
+**Fix.** 0.7.0 gave sums 64 bits, and had other signed overflow fail the shard. Unsigned arithmetic and `np.lcm` still lost bits. An earlier try made `dtype=int` mean 64 bits, but numpy's older random functions fill such an array as `long`s. Now [a `long` has 64 bits](kit-misses-unsigned-overflow.md), and all those edits are gone. Users must build their interpreter again.
 
-**Test.** None runs in CI, since the build takes minutes and fetches sources. By hand, the page's commands built a kernel in which eight kinds of sum were right, and nine overflows failed the shard.
-
-Unsigned arithmetic and `np.lcm` [still lose bits](kit-misses-unsigned-overflow.md). An earlier try made `dtype=int` mean 64 bits. numpy's older random functions fill such an array as `long`s, so it was dropped.
+**Test.** `TestNumpyAgreesWithDebians`, in `kit`. It needs the flag `-numpy`, and CI leaves it out, since the build takes minutes.
