@@ -87,6 +87,8 @@ type Job struct {
 	// StoppedFrom is the first job whose work and runs this one has taken over by a stop.
 	StoppedFrom string `json:"stopped_from,omitempty"`
 	HasReport   bool   `json:"has_report,omitempty"`
+	// EarlierReport says that a study's report is from a run before its latest, which gave no result.
+	EarlierReport bool `json:"earlier_report,omitempty"`
 
 	// Members is nil unless this is a set.
 	Members *Members `json:"members,omitempty"`

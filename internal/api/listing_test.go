@@ -193,6 +193,23 @@ func TestAnEarlierRunsReportShowsOnlyIfTheLatestGaveNoResult(t *testing.T) {
 	if onceCancelled := fetch[client.Job](c, path).HasReport; whileRunning || !onceCancelled {
 		t.Errorf("the rerun had a report: %v; once cancelled: %v", whileRunning, onceCancelled)
 	}
+	isMarked := func() (inTheJob, onThePage bool) {
+		job := fetch[client.Job](c, path)
+		var page strings.Builder
+		if err := writeFramed(&page, job, strings.NewReader("")); err != nil {
+			t.Fatal(err)
+		}
+		return job.EarlierReport, strings.Contains(page.String(), "from an earlier run")
+	}
+	if inTheJob, onThePage := isMarked(); !inTheJob || !onThePage {
+		t.Errorf("that it is an earlier run's is in the job: %v, and on the page: %v", inTheJob, onThePage)
+	}
+	c.openStudy(study)
+	c.addTo(study)
+	c.send(t.Context(), "analyst", http.MethodPut, path+"/report", "<title>The river again</title>")
+	if inTheJob, onThePage := isMarked(); inTheJob || onThePage {
+		t.Error("the latest run's own report is called an earlier one's")
+	}
 }
 
 func TestAReportThatIsMeantToBePrivateIsNeverShared(t *testing.T) {

@@ -66,10 +66,12 @@ func (s *server) getReport(c *call) (any, error) {
 	}
 	report, err := s.files.OpenBlob(c.Context(), shown)
 	switch {
+	case c.isOn("raw") && job.view.EarlierReport:
+		return download{"application/octet-stream", "earlier-report.html", copying(report)}, err
 	case c.isOn("raw"):
 		return download{"application/octet-stream", "report.html", copying(report)}, err
 	case own: // who cannot be deceived by it. Without a frame it prints whole.
-		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.view.Analyst), job.view.Noun(), job.view.ID)
+		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, noticeWords(job.view)...)
 		return download{htmlType, "", copying(io.MultiReader(strings.NewReader(head), report))}, err
 	}
 	return download{htmlType, "", func(w io.Writer) error { return writeFramed(w, job.view, report) }}, err
@@ -85,10 +87,19 @@ func copying(r io.Reader) func(io.Writer) error {
 const htmlType = "text/html; charset=utf-8"
 
 const uncheckedNotice = `<p style="margin: 0; padding: 10px 16px; background: #fff7e3; color: #000; border-bottom: 1px solid #efd08c; font: 14px/1.4 system-ui, sans-serif">
-<strong>The pool has not checked this page.</strong>
+<strong>%sThe pool has not checked this page.</strong>
 %s attached it to %s %s, and can change it at any time. A seal covers a job's outputs, never a report's figures.
 To check a flood study's, ask for its export and run <code>tidepool flood verify</code>.</p>
 `
+
+// noticeWords fills in the uncheckedNotice.
+func noticeWords(job client.Job) []any {
+	earlier := ""
+	if job.EarlierReport {
+		earlier = "This report is from an earlier run, whose inputs may differ: the latest run gave no result. "
+	}
+	return []any{earlier, html.EscapeString(job.Analyst), job.Noun(), job.ID}
+}
 
 // framePage puts the pool's own words above a report. The report is the value of an attribute, so
 // it is a document of its own, and none of its styles can hide or change those words.
@@ -103,7 +114,7 @@ const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" co
 var inAttribute = strings.NewReplacer("&", "&amp;", `"`, "&quot;")
 
 func writeFramed(w io.Writer, job client.Job, report io.Reader) error {
-	_, err := fmt.Fprintf(w, framePage, html.EscapeString(job.Analyst), job.Noun(), job.ID)
+	_, err := fmt.Fprintf(w, framePage, noticeWords(job)...)
 	if err == nil {
 		_, err = io.Copy(attributeWriter{w}, report)
 	}

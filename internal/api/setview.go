@@ -92,6 +92,7 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 		gaveNoResult := row.State == client.Cancelled || row.State == client.Failed
 		row.Name, row.Labels, row.SharedWith = r.Settings.Name, slices.Clone(r.Settings.Labels), slices.Clone(r.Settings.SharedWith)
 		row.Priority, row.HasReport = r.Settings.Priority, len(r.Settings.Report) > 0 && (!r.EarlierReport || gaveNoResult)
+		row.EarlierReport = row.HasReport && r.EarlierReport
 	}
 	var ended int64
 	for _, j := range v.current {

@@ -4,7 +4,7 @@
  * @typedef {{name: string, role: "analyst" | "operator"}} Account
  * @typedef {{
  *   job: string, name?: string, state: string, analyst: string, assurance: string, group?: string,
- *   labels?: string[], shared_with?: string[], extends?: string, stopped_as?: string, stopped_from?: string, has_report?: boolean, work_kept?: boolean,
+ *   labels?: string[], shared_with?: string[], extends?: string, stopped_as?: string, stopped_from?: string, has_report?: boolean, earlier_report?: boolean, work_kept?: boolean,
  *   shards: number, accepted: number, screened: number, runs: number,
  *   contract_hash: string, result_hash?: string, waiting?: string, seconds_left?: number,
  *   failed_shard?: number, failure?: string, log?: string, dispute?: {first_shard: number, shards: number, source?: string},

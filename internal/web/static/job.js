@@ -113,9 +113,10 @@ export async function jobView(id, analyst) {
   const job = await call(`/jobs/${encodeURIComponent(id)}`);
   const previews = await previewsOf(job);
   const path = `${prefix()}/jobs/${job.job}`;
+  const report = job.earlier_report ? "an earlier run's report" : "the report";
   const downloads = element("nav",
-    job.has_report && link(`${path}/report`, "Open the report", "a.button.primary"),
-    job.has_report && !job.dispute && link(`${path}/report?raw=true`, "Download the report", "a.button"),
+    job.has_report && link(`${path}/report`, `Open ${report}`, job.earlier_report ? "a.button" : "a.button.primary"),
+    job.has_report && !job.dispute && link(`${path}/report?raw=true`, `Download ${report}`, "a.button"),
     job.result_hash && link(`${path}/export${job.dispute ? "?disputed=true" : ""}`, job.dispute ? "Export as evidence" : "Export for replay", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=csv`, "CSV", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=json`, "JSON", "a.button"));

@@ -66,7 +66,7 @@ function row(job, analyst) {
   const labels = (job.labels ?? []).map((label) => element("span.label", foreign(label)));
   const note = [percentDone(job), outlook(job)].filter(Boolean).join(" · ");
   const shortcuts = job.members && element("div.controls",
-    job.has_report && link(`${prefix()}/jobs/${job.job}/report`, "Report", "a.button"),
+    job.has_report && link(`${prefix()}/jobs/${job.job}/report`, job.earlier_report ? "Earlier report" : "Report", "a.button"),
     job.analyst === analyst && unfinished(job) && form({ action: "cancel", job: job.job, noun: noun(job), name: title(job) }, ["Cancel"]));
   return [
     element("div.name", link(`#job=${job.job}`, foreign(title(job))),
