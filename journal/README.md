@@ -160,6 +160,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [frozen-method](frozen-method.md) | How does an old study still verify, once the model has changed? |
 | | [frozen-beyond-4-gib](frozen-beyond-4-gib.md) | How does WebAssembly hold a study of 100 million cells? |
 | | [terrain-and-evidence](terrain-and-evidence.md) | What shows that a terrain is wrong, if it looks sound? |
+| | [flood-stated-facts](flood-stated-facts.md) | Which facts must a study state, since no default is safe? |
 | | [buildings-in-the-water](buildings-in-the-water.md) | Which buildings cannot be flooded every year, and what is done with them? |
 | | [flood-errors](flood-errors.md) | Which errors does a loss state, and do they hold? |
 | | [calm-day](calm-day.md) | What do the river and the sea do on a day with no flood? |

@@ -26,11 +26,11 @@ Both stand-ins flatter the sound case: the crests are the grid's own, and the ro
 My first limits were 0.5 m for the mean and 1 m for the RMSE, from what large hindcasts reach. **The smoothed Muncie passed them**, with ten times the loss. So the limit on the mean now comes from what matters, a foot, which can double
 a loss, plus the error that marks good to 0.3 m leave in their mean. I chose that after seeing the miss, and the margin is thin: 0.41 m against 0.34 m. Levels in the river say little about a levee that has lost a metre. Surveyed crests say much more.
 
-No key widens a limit. An analyst who cannot meet it can drop the evidence, and the report then says "not calibrated".
+No key widens a limit. An analyst who cannot meet it can drop the evidence and say `unchecked = true`, and the report then leads with that.
 
 ## What was left
 
 - Tuning the roughness to the marks would hide a wrong terrain behind a wrong roughness.
 - A mark at a flood's edge lies on the ground, and a dry point is read at its ground. So a made-up river that was nearly 2 m too low fitted three such marks with an RMSE of 0.02 m. The headline now counts dry points, and calls a study with no wet one not calibrated. Reading the nearest wet cell instead would refuse that study. It was not built, since it needs the whole grid of each observed flood.
-- Requiring evidence would refuse every study that exists, and every place without a gauge. So a study without any is still accepted, and both bugs stay listed for it.
+- Requiring evidence refuses every place without a gauge, so it was at first optional. It [is now required](flood-stated-facts.md), with one key to waive it.
 - The search for seams still runs on a single grid, since it does find many. Giving a tile's unit in the study file is now the way past it.

@@ -34,9 +34,9 @@ write_curves((0, 0), (3, 80))
 run("study", f"""seed = 1
 years = 10000
 uncertainty = false
-terrain = {{ file = "terrain.asc", unit = "m" }}
+terrain = {{ file = "terrain.asc", unit = "m", unchecked = true }}
 buildings = {{ file = "buildings.csv", height_unit = "m", curves = "curves.csv" }}
-hydraulics = {{ series = "series.csv" }}
+hydraulics = {{ manning_n = 0.035, series = "series.csv" }}
 {water}
 scenario = [{{ name = "wall", levee = [{{ line = {line}, crest = 15 }}] }}]""", right_refusal="" if CONTROL else 'scenario "wall"')
 before, after = loss("baseline"), loss("wall")

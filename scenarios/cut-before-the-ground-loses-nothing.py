@@ -28,7 +28,7 @@ STUDY = """seed = 1
 years = 300
 mode = "full"
 uncertainty = false
-terrain = { file = "t.asc", unit = "m" }
+terrain = { file = "t.asc", unit = "m", unchecked = true }
 buildings = { file = "b.csv", height_unit = "m", curves = "curves.csv" }
 flows = { unit = "m3/s", log_mean = 2.9, log_sd = 0.13, log_skew = 0 }
 inflow = { edge = "west", from = 200, to = 400 }
@@ -36,7 +36,7 @@ outflow = [{ edge = "east", from = 200, to = 400, slope = 0.0005 }]
 """
 if FAST:
     STUDY = STUDY.replace('"full"', '"fast"').replace("years = 300", "years = 100000")
-cut, whole = run("cut", STUDY + f"hydraulics = {{ duration_hours = {12 if CONTROL else 4} }}\n", right_refusal="have not settled")[0], run("whole", STUDY)[0]
+cut, whole = run("cut", STUDY + f"hydraulics = {{ manning_n = 0.035, duration_hours = {12 if CONTROL else 4} }}\n", right_refusal="have not settled")[0], run("whole", STUDY + "hydraulics = { manning_n = 0.035 }\n")[0]
 loss, true_loss = cut["average_annual_loss"], whole["average_annual_loss"]
 verdict(loss >= 0.9 * true_loss, f"the study ran, and lost {loss:,.0f} a year (standard error {cut['standard_error']:,.0f}), with floods rising by up to "
     f"{100 * max(flood['rising_m_h'] for flood in cut['floods']):.0f} cm an hour; without duration_hours it loses {true_loss:,.0f}")

@@ -22,12 +22,12 @@ for parts in 1, 2 if CONTROL else 4:
     found.append(run(f"study{parts}", """seed = 1
 years = 20000
 uncertainty = false
-terrain = { file = "t.asc", unit = "m" }
+terrain = { file = "t.asc", unit = "m", unchecked = true }
 buildings = { file = "b.csv", height_unit = "m", curves = "curves.csv" }
 flows = { unit = "m3/s", log_mean = 2.3, log_sd = 0.2, log_skew = 0, sizes = 16, extra_sizes = 8 }
 inflow = { edge = "west", from = 100, to = 200, calm_flow = 0 }
 outflow = [{ edge = "east", slope = %r }]
-hydraulics = { duration_hours = 6 }
+hydraulics = { manning_n = 0.035, duration_hours = 6 }
 """ % slope)[0])
 (got, want), error = (s["average_annual_loss"] for s in found), found[0]["errors"]["total"]
 verdict(abs(got - want) <= 1.5 * error, f"the average is {got:,.0f} +- {error:,.0f}, and {want:,.0f} on smaller cells")

@@ -21,8 +21,9 @@ write("b.csv", HEADER + "".join(f"h{x}_{y},{x},{y},RES,0,200000,100000\n" for x 
 STUDY = """seed = 1
 years = 20000
 uncertainty = false
-terrain = { file = "t.asc", unit = "m" }
+terrain = { file = "t.asc", unit = "m", unchecked = true }
 buildings = { file = "b.csv", height_unit = "m", curves = "curves.csv" }
+hydraulics = { manning_n = 0.035 }
 flows = { unit = "m3/s", log_mean = MEAN, log_sd = 0.2, log_skew = 0, sizes = 16, extra_sizes = 8 }
 inflow = { edge = "west", from = 270, to = 360 }
 outflow = [{ edge = "east", from = 0, to = 630, slope = 0.001 }]

@@ -25,8 +25,9 @@ write("b.csv", HEADER + "".join(f"h{x}_{y},{x},{y},RES,0.1,200000,100000\n" for 
 STUDY = """seed = 1
 years = 10000
 uncertainty = false
-terrain = { file = "t.asc", unit = "m" }
+terrain = { file = "t.asc", unit = "m", unchecked = true }
 buildings = { file = "b.csv", height_unit = "m", curves = "curves.csv" }
+hydraulics = { manning_n = 0.035 }
 flows = { unit = "m3/s", log_mean = 2.1, log_sd = 0.2, log_skew = 0, sizes = 8, extra_sizes = 4 }
 inflow = { edge = "west", from = 180, to = 220 }
 outflow = [{ edge = "east", from = 0, to = 500, slope = 0.002 }]

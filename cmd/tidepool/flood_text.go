@@ -34,16 +34,13 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		if d.Against != "" && d.Against != study.Baseline { // earlier methods name none
 			s.Name += ", against " + d.Against + ","
 		}
-		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
+		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s, from sampling alone)",
 			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
 		if d.Range != nil {
 			fmt.Fprint(w, cli.Line("; the record's length leaves "+money.Span(d.Range)))
 		}
-		if d.CellError >= 1 {
-			fmt.Fprint(w, cli.Line("; smaller cells could move it by "+money.Short(d.CellError)))
-		}
 		if d.Errors != nil { // which an earlier method's results do not give
-			fmt.Fprint(w, cli.Line("; its measured errors add up to "+money.Short(d.Errors.Total)))
+			fmt.Fprint(w, cli.Line("; its measured errors add up to "+money.Errors(d.Errors)))
 		}
 		if mixed := report.Mixed(d); mixed != "" {
 			fmt.Fprint(w, "\n  ", cli.Line(mixed))
@@ -83,7 +80,7 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 	}
 	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
 	for i, loss := range results.Scenarios[0].Losses {
-		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.Exact(s.Losses[i].Loss) })
+		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.PeriodLoss(s.Losses[i]) })
 	}
 	for i, reach := range results.Scenarios[0].Reaches {
 		row(cli.Line(reach.Name)+" fails in a year", func(s flood.Scenario) string { return fmt.Sprintf("%.3g%%", 100*s.Reaches[i].Chance) })
@@ -115,7 +112,11 @@ func writeDraft(w io.Writer, draft *flood.Draft) {
 		}
 		fmt.Fprintln(w)
 	}
-	if fmt.Fprintln(w); draft.Floods > 0 {
+	fmt.Fprintln(w)
+	for _, fact := range report.DescribeUnchecked(draft.Unchecked) {
+		fmt.Fprintln(w, fact.Text)
+	}
+	if draft.Floods > 0 {
 		fmt.Fprintf(w, "It rests on %d floods, so it may be off by a fifth, or by far more where a levee is topped.\n", draft.Floods)
 	}
 	fmt.Fprintln(w, "A draft checks no flood, and writes no report. Run the study without --draft before you rely on it.")

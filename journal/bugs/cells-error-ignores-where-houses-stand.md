@@ -1,6 +1,6 @@
 # The cells' error ignored where houses stand
 
-This bug is partly open. A tester, which was a model, found it. A sloping valley stated 7%, and halving its cells moved the loss by 35%.
+What is left of this bug is a limit. A tester, which was a model, found it. A sloping valley stated 7%, and halving its cells moved the loss by 35%.
 
 **Causes.** On split cells, a building had the mean of its cell's four quarters. And houses that first flood once in three years are dry in the 2-year flood, so the years that it stands for seemed not to move.
 
@@ -21,5 +21,7 @@ This bug is partly open. A tester, which was a model, found it. A sloping valley
 | At least 1.5 times what quartered cells do | 0 | 2 | not measured |
 
 None ends it, so none was kept. Those that use the quarters make four times the rows, which a study of 200,000 buildings could not hold. The last makes each compared flood eight times as dear.
+
+**Why no fix is left.** Take any rule that looks at some halvings, and a house whose level still rises at the next one, as it does here. Put its floor just above the water of every grid that the rule solves. All of those then lose nothing, exactly as they do for a house on a hill, and the next grid loses something. A rule could hold both only by giving the house on the hill an error too. Dearer rules make the miss rarer, as the table shows, and none ends it.
 
 **Tests.** `TestTheErrorOfTheCellsFollowsWhereAHouseStandsWithOrWithoutALevee` and `TestTheErrorOfTheCellsTakesInHousesThatFirstFloodBetweenTwoComparedFloods`.

@@ -68,6 +68,8 @@ None refused any of 500 shifts of Muncie and Charleston. The last was kept, sinc
 
 **Listing the tiles** [ends it](../terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid. The rules for blurred and rounded seams stay out, though a stated unit now gets past a refusal, since they refuse sound land more often.
 
+**A survey** is now [required](../flood-stated-facts.md), and one point on the tile refuses it, as `TestASurveyedPointOnABlurredTileShowsItsUnit` checks. What is left is a limit. If no point falls on the tile, the study's files are exactly those of a sound site with a real hollow there, whose loss is right. No rule can refuse one and accept the other.
+
 **Cost.** About 0.07 s for each million cells.
 
 **Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestASmallTileWithBlurredEdgesIsFoundByItsCorner`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.

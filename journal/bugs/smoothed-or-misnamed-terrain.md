@@ -1,7 +1,5 @@
 # A smoothed terrain, or one in the wrong unit, passes the checks
 
-Open.
-
 **Found by** the project's own earlier work, in [flood-sense-checks.md](../flood-sense-checks.md) and [flood-inputs.md](../flood-inputs.md).
 
 **How it shows.** Muncie without its buildings' own grounds, with 6 floods and 10,000 years, loses $2.5 million a year. Smoothed over 3 × 3 cells it loses $25 million, and with heights in metres that are said to be feet $137 million. Neither is refused.
@@ -17,6 +15,8 @@ I also counted the buildings that are damaged in over half of all years. Of Munc
 - A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.
 - The outflow's slope could be compared with the bed's. But it is an energy slope that is often fitted, and a factor of three is usual.
 
-A fix needs a fact from outside the grid. A study can now [give such facts](../terrain-and-evidence.md), and both terrains are then refused. One that gives none says "not calibrated", and still has the bug.
+**Fix.** It takes a fact from outside the grid, and a study must now [give one](../flood-stated-facts.md): a survey with points in the channel and on crests, an observed flood, or a gauge's rating. Both terrains are then refused. A study with none is refused too, unless it says `unchecked = true`, and its headline then leads with that.
 
-**Test.** `TestKnownBug_smoothed_or_misnamed_terrain`, which is expected to fail.
+**Cost.** Every earlier study needs a line. A check is only as good as its points: one observed level may be off by 0.6 m, and smoothing raised Muncie's river by 0.41 m.
+
+**Tests.** `TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed`, `TestAGaugesRatingChecksTheTerrain` and `TestOneRefusalShowsEveryLineThatAStudyLacks`.

@@ -22,4 +22,6 @@ This bug is partly open: the losses and [the maps](subgrid-error-misses-breaches
 
 Both made some gaps worse, and left the worst nearly as bad, so neither was kept.
 
+**It is no limit of every design.** A large cell has one level, so it cannot hold the drop across an opening inside it. But a solver that kept the terrain's own cells around each opening would. That needs cells of several sizes, which this solver lacks, so the bug stays open.
+
 **Test.** `TestTheErrorOfASubgridTakesInANarrowOpening`. `TestKnownBug_subgrid_misses_narrow_openings`, in `models/flood/hydro`, is expected to fail.

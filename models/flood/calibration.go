@@ -2,6 +2,7 @@ package flood
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -26,9 +27,10 @@ type Calibration struct {
 	Floods []Fit  `json:"floods,omitempty"`
 }
 
-// Fit is one observed flood as the solver gives it, or the terrain at the surveyed points.
+// Fit is one observed flood or a gauge's rating as the solver gives it, or the terrain at the surveyed points.
 type Fit struct {
 	Name     string `json:"name"`
+	IsRating bool   `json:"is_rating,omitempty"`
 	Misfit   `json:"misfit"`
 	Readings []Reading `json:"points"`
 }
@@ -49,12 +51,16 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	if len(s.Surveyed)+len(s.Observed) == 0 {
 		return nil
 	}
-	c, jobs := &Calibration{Unit: s.Height.Name}, make([]*Job, len(s.Observed))
+	var floods []study.ObservedFlood
+	for _, observation := range s.Observed {
+		floods = append(floods, observation.Floods...)
+	}
+	c, jobs := &Calibration{Unit: s.Height.Name}, make([]*Job, len(floods))
 	if len(s.Surveyed) > 0 {
 		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed)), slices.Repeat([]float64{hydro.Wall}, len(s.Surveyed))))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for i, flood := range s.Observed {
+	for i, flood := range floods {
 		site := solved.Scenarios[0].Site
 		site.Plots = nil
 		for _, point := range flood.Points {
@@ -73,19 +79,35 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for i, flood := range s.Observed {
-		outputs := jobs[i].Result.Outputs
-		fit := fitOf(flood.Name, s, flood.Points, outputs[sim.DepthsOutput].Floats(0)[1:], outputs[sim.NearestOutput].Floats(0))
+	plan.Calibration, plan.Trials = c, append(plan.Trials, jobs...)
+	for _, observation := range s.Observed {
+		var points []study.Point
+		var depths, nearest []float64
+		for _, flood := range observation.Floods {
+			outputs := jobs[0].Result.Outputs
+			points, jobs = append(points, flood.Points...), jobs[1:]
+			depths, nearest = append(depths, outputs[sim.DepthsOutput].Floats(0)[1:]...), append(nearest, outputs[sim.NearestOutput].Floats(0)...)
+		}
+		fit := fitOf(observation.Name, s, points, depths, nearest)
+		fit.IsRating = observation.IsRating
 		unit, mostBias := s.Height, maxBias+markError/math.Sqrt(float64(fit.Points))
 		if math.Abs(fit.Bias)*unit.SI > mostBias || fit.RMSE*unit.SI > maxRMSE {
 			return fmt.Errorf("observed flood %q contradicts the study: the solver's levels differ from it by %+.2f %s on average, with an RMSE of %.2f, and the limits are %.2f and %.2f. "+
 				"Check the terrain's unit and datum, that it shows the channel and the levees, and the roughness; flood solve --points compares each point",
-				flood.Name, fit.Bias, unit.Name, fit.RMSE, mostBias/unit.SI, maxRMSE/unit.SI)
+				fit.Name, fit.Bias, unit.Name, fit.RMSE, mostBias/unit.SI, maxRMSE/unit.SI)
 		}
 		c.Floods = append(c.Floods, fit)
 	}
-	plan.Calibration, plan.Trials = c, append(plan.Trials, jobs...)
+	if c.leavesUnchecked(s) && !s.MayBeUnchecked {
+		return errors.New("the solver leaves every observed point dry, so they do not check the terrain; add levels from the channel or from deep water, or under [terrain]: " + study.UncheckedLine)
+	}
 	return nil
+}
+
+// leavesUnchecked reports whether the study relied on observed floods to check its terrain, and none of their points is wet.
+func (c *Calibration) leavesUnchecked(s *study.Study) bool {
+	isWet := func(r Reading) bool { return r.Depth > 0 }
+	return len(s.Observed) > 0 && !s.SurveyShowsRelief() && !slices.ContainsFunc(c.Floods, func(f Fit) bool { return slices.ContainsFunc(f.Readings, isWet) })
 }
 
 func readingAt(point study.Point, ground, depth, nearest float64) Reading {

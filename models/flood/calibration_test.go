@@ -43,7 +43,7 @@ func TestAnObservedFloodIsReadAsFloodSolveReadsIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Points, t.TempDir(), Local{})
+		one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Floods[0].Points, t.TempDir(), Local{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -83,7 +83,9 @@ func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 			site.Append("crests.csv", fmt.Sprintf("%v,%v,%v\n", x, y, g.At(column, row)))
 		}
 	}
-	plain := site[muncie.StudyFile]
+	site["crests.csv"] = strings.ReplaceAll(site["crests.csv"], "\n", ",crest\n")
+	site.Replace("crests.csv", "crest", "feature").Append("crests.csv", "413551.8,1800245.9,936.99,channel\n")
+	plain := strings.Replace(site[muncie.StudyFile], study.UncheckedLine, "", 1)
 	for name, height := range map[string]func(column, row int) float64{
 		"sound":     g.At,
 		"in metres": func(column, row int) float64 { return 0.3048 * g.At(column, row) },
@@ -118,6 +120,38 @@ func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 	}
 }
 
+// In a uniform channel the level at a gauge is Manning's normal depth, (Qn ÷ (w√S))^0.6, above the bed.
+func TestAGaugesRatingChecksTheTerrain(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	const width, slope, bed = 100, 0.001, 10 - 0.001*450
+	var rating []string
+	for _, flow := range []float64{50, 150, 300} {
+		rating = append(rating, fmt.Sprintf("[%v, %.3f]", flow, bed+math.Pow(flow*0.035/(width*math.Sqrt(slope)), 0.6)))
+	}
+	filledBy := func(metres float64) (*Calibration, error) {
+		return calibrated(t, madeUp(10, 3, width, func(x, y float64) float64 { return 10 - slope*x + []float64{8, metres, 8}[int(y/width)] }, "house,450,250,RES,0,1000,0\n", `years = 100
+flows = { unit = "m3/s", log_mean = 2, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "west", from = 100, to = 200 }
+outflow = [{ edge = "east", from = 100, to = 200, slope = 0.001 }]
+observed = [{ name = "bridge", point = [450, 150], rating = [`+strings.Join(rating, ", ")+"] }]").Replace("study.toml", ", "+study.UncheckedLine, "").Write(t))
+	}
+	if c, err := filledBy(0); err != nil || len(c.Floods) != 1 || c.Floods[0].Points != 3 || c.Floods[0].RMSE > 0.02 {
+		t.Errorf("the true channel gives %+v, %v", c, err)
+	}
+	if _, err := filledBy(0.55); !strings.Contains(fmt.Sprint(err), `"bridge" contradicts the study: the solver's levels differ from it by +0.55 m`) {
+		t.Errorf("a channel that smoothing has filled gives %v", err)
+	}
+}
+
+func TestMarksThatTheSolverLeavesDryCheckNoTerrain(t *testing.T) {
+	t.Parallel()
+	site := brook.New().Replace("study.toml", study.UncheckedLine, "").Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,101.4\n")
+	if _, err := calibrated(t, site.Write(t)); !strings.Contains(fmt.Sprint(err), "leaves every observed point dry") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnObservedFloodHasTheSeaThatCameWithIt(t *testing.T) {
 	t.Parallel()
 	observed := func(sea string) (*Calibration, error) {
@@ -146,7 +180,7 @@ func TestADryMarkIsComparedWithTheNearestWater(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Points, t.TempDir(), Local{})
+	one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Floods[0].Points, t.TempDir(), Local{})
 	if err != nil {
 		t.Fatal(err)
 	}

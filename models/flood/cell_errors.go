@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -23,19 +22,20 @@ type cellErrors struct {
 	oftener        []float64 // the factor by which the chance of the flood's water falls
 
 	ladder pricedLadder
-	// breached is the years' own losses, if levees can fail. Those leap where the ladder's, whose levees hold, do not.
-	breached ord.WeightedRanking
+	// failing is nil unless levees can fail. holding is the losses' errors if none does.
+	failing *failingLevees
+	holding []float64
 	// beyond multiplies what the finer cells do to one flood, to allow for those that were not compared.
 	beyond float64
 }
 
 // onFarSmaller takes the factor by which halving the cells changes a figure, and returns the share by which far
 // smaller ones do. The solver's error halves with the cells, so all further halvings together do as much again.
-// A large fall slows less than the factor's square would have it, so it goes by the logarithm, up to the whole. A small one is the same either way.
+// A large fall slows less than the factor's square would have it, so it counts as the rise that would undo it, up to the whole.
 func onFarSmaller(factor float64) float64 {
 	twice := float64(factor * factor)
 	if twice < 1 {
-		return max(portable.Log(max(twice, 0.1)), -1)
+		return 1 - 1/max(twice, 0.5)
 	}
 	return twice - 1
 }
@@ -88,6 +88,7 @@ func measureFloods(jobs *ScenarioJobs, ladder pricedLadder, average, beyond floa
 	holding := floods[:count]
 	e := cellErrors{ladder: ladder, beyond: beyond, losses: make([]float64, count), metres: make([]float64, count), wetChance: wetChanceError(holding, firstProbe)}
 	e.addFloods(holding)
+	e.holding = slices.Clone(e.losses)
 	for row, near := range ladder.nearEach(sim.SplitPeriods) {
 		if row+1 < count {
 			e.byOnset = append(e.byOnset, ladder.onsetError(near.rungs, holding[row], holding[row+1], beyond))
@@ -169,29 +170,37 @@ func (e *cellErrors) ofLosses(losses []PeriodLoss) (errors []float64) {
 	}
 	var followed growing
 	for _, loss := range losses {
-		errors = append(errors, max(followed.errorAt(atPeriod(e.losses, loss.ReturnPeriod), loss.ReturnPeriod, loss.Loss), e.byChance(loss.ReturnPeriod)))
+		period, ofFloods := loss.ReturnPeriod, e.losses
+		if e.failing != nil && !e.failing.mayDecide(period, e.widestFactor(period)) {
+			ofFloods = e.holding
+		}
+		errors = append(errors, max(followed.errorAt(atPeriod(ofFloods, period), period, loss.Loss), e.byChance(period), e.byFailures(period)))
 	}
 	return errors
 }
 
-// byChance says that a loss is no surer than the chance of its flood, by all of its water or by the map of chances.
+// The cells that move most are often a dike's crest, which says little of the buildings. They count only as far as waves are uneven.
+const unevenWaves = 0.125
+
+// chanceFactors returns by what far smaller cells may divide the chance of a period's flood: by the map of chances, and by all of its water.
+func (e *cellErrors) chanceFactors(period int) []float64 {
+	factors := []float64{1 + max(e.wetChance.Typical, min(e.wetChance.High, unevenWaves))}
+	if e.oftener != nil {
+		for _, oftener := range besidePeriod(e.oftener, period) {
+			factors = append(factors, oftener*oftener)
+		}
+	}
+	return factors
+}
+
+// byChance says that a loss is no surer than the chance of its flood.
 func (e *cellErrors) byChance(period int) (most float64) {
 	if e.oftener == nil {
 		return 0
 	}
 	chance := 1 / float64(period)
-	// The cells that move most are often a dike's crest, which says little of the buildings. They count only as far as waves are uneven.
-	const unevenWaves = 0.125
-	factors := []float64{1 + max(e.wetChance.Typical, min(e.wetChance.High, unevenWaves))}
-	for _, oftener := range besidePeriod(e.oftener, period) {
-		factors = append(factors, oftener*oftener)
-	}
-	for _, factor := range factors {
+	for _, factor := range e.chanceFactors(period) {
 		most = max(most, math.Abs(e.ladder.lossOfChance(chance/factor)-e.ladder.lossOfChance(chance))/cents)
-	}
-	if e.breached != nil { // near a fit's end, a few millimetres make any factor, which says nothing of a levee
-		loss, factor := e.breached.At(chance), min(slices.Max(factors), 1+unevenWaves)
-		most = max(most, loss-e.breached.At(chance*factor), e.breached.At(chance/factor)-loss)
 	}
 	return most
 }

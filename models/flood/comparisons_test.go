@@ -1,6 +1,8 @@
 package flood
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -83,6 +85,37 @@ sea = { edge = "west", level = "storm_m", calm_level = 0, location = 1.3, scale 
 	checkError(t, "behind a dune", got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
 }
 
+func TestTheErrorOfTheCellsTakesInAFallByHalfBehindADune(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	checkBehindADune(t, 1.9)
+}
+
+func TestAReturnPeriodsLossHasAFairErrorOrIsWithheldWhereALeveeBeginsToFail(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	for name, fragility := range map[string]string{"a sound dike": "[[2, 0], [3, 0.6]]", "a brittle dike": "[[2.45, 0], [2.55, 1]]"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const years = 1024
+			site := withDike(fragility)
+			got := run(t, load(t, site, func(f *study.File) { f.Years = years }), t.TempDir(), nil).Scenarios[0]
+			figures := findTruth(load(t, onSmallerCells(site, 3), nil), years).figures(headlinePeriods, 3)
+			for _, loss := range got.Losses[:4] {
+				want := figures[periodFigure("baseline", loss.ReturnPeriod)][0]
+				off := math.Abs(loss.Loss - want)
+				text, _ := json.Marshal(loss)
+				const least = 200                          // a fiftieth of a percent of the polder's house
+				switch leaps := loss.ReturnPeriod == 50; { // both dikes fail once in about 60 years
+				case leaps != (loss.Leap != nil), leaps == bytes.Contains(text, []byte(`"loss"`)), leaps && (want < loss.Leap.Low || want > loss.Leap.High),
+					!leaps && (off > loss.Errors.Total || loss.Errors.Cells > max(5*off+0.15*loss.Loss, least)):
+					t.Errorf("it gives %s, and smaller cells %.0f", text, want)
+				}
+			}
+		})
+	}
+}
+
 // withDike returns a site whose polder holds nearly all of its value, behind a dike of some fragility.
 func withDike(fragility string) brook.Site {
 	return maps.Clone(coveredSites["two gauges and a levee that fails"].Site).Replace("study.toml", "[[2, 0], [3, 0.6]]", fragility).
@@ -98,7 +131,7 @@ func TestAReturnPeriodsErrorOfTheCellsTakesInABreachThatNearlyDecidesIt(t *testi
 	got := run(t, load(t, site, func(f *study.File) { f.Years = years }), t.TempDir(), nil).Scenarios[0].Losses[slices.Index(headlinePeriods, 25)]
 	want := findTruth(load(t, onSmallerCells(site, 3), nil), years).figures(headlinePeriods, 3)[periodFigure("baseline", 25)][0]
 	if math.Abs(got.Loss-want) > got.Errors.Total {
-		t.Errorf("it is %.0f with the errors %+.0f, and %.0f on smaller cells", got.Loss, *got.Errors, want)
+		t.Errorf("it is %.0f with the errors %+v, and %.0f on smaller cells", got.Loss, *got.Errors, want)
 	}
 }
 
@@ -114,7 +147,7 @@ reach = [{ name = "a", ends = [[280, 180], [280, 280]], fragility = [[15, 0], [1
 `)
 	for _, loss := range run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].Losses {
 		if !(loss.Errors.Cells < 0.15*loss.Loss) {
-			t.Errorf("the %d-year loss of %.0f has the errors %+.0f", loss.ReturnPeriod, loss.Loss, *loss.Errors)
+			t.Errorf("the %d-year loss of %.0f has the errors %+v", loss.ReturnPeriod, loss.Loss, *loss.Errors)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type Draft struct {
 	Years    uint64 `json:"years"`
 	// Floods is how many fast mode interpolated between. The standard errors leave out what so few do.
 	Floods int `json:"floods,omitempty"`
+	// Unchecked is as in Results, though a draft solves no observed flood.
+	Unchecked []string `json:"unchecked,omitempty"`
 	// Scenarios has another name than in Results, so that no script takes one for the other.
 	Scenarios []DraftScenario `json:"draft_scenarios"`
 }
@@ -41,7 +43,7 @@ func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner
 	if err != nil {
 		return nil, err
 	}
-	p, draft := planner{s, dir, runner}, &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Scenarios: make([]DraftScenario, len(s.Scenarios))}
+	p, draft := planner{s, dir, runner}, &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Unchecked: s.Unchecked, Scenarios: make([]DraftScenario, len(s.Scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
 	prepare := p.prepareDraft(ctx, plan)
 	for i := range s.Scenarios {

@@ -23,6 +23,8 @@ type Errors struct {
 	Cells   float64 `json:"cells,omitempty"`
 	Subgrid float64 `json:"subgrid,omitempty"`
 	Walls   float64 `json:"walls,omitempty"`
+	// CellsUnmeasured says that no flood was solved on smaller cells than the terrain's, so that Total lacks their error.
+	CellsUnmeasured bool `json:"cells_unmeasured,omitempty"`
 	// Total is their plain sum, since most are biases, which need not cancel.
 	Total float64 `json:"total"`
 }
@@ -52,7 +54,11 @@ func (r *Results) addErrors(plan *Plan) {
 			plan.Cells.SplitError = new(s.Errors.Cells / cmp.Or(s.AverageAnnualLoss, 1))
 		}
 		if d := s.Difference; d != nil {
-			d.Errors = own.against(&all[r.Study.Scenarios[i].Against], plan, Errors{Sampling: float64(z95 * d.StandardError), Walls: d.CellError})
+			against, found := r.Study.Scenarios[i].Against, Errors{Sampling: float64(z95 * d.StandardError)}
+			if s.Walls != nil {
+				found.Walls = s.Walls.cellError(r.Scenarios[against].AverageAnnualLoss)
+			}
+			d.Errors = own.against(&all[against], plan, found)
 		}
 	}
 }
@@ -73,11 +79,10 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 		ladder := priceLadder(floods, portfolio)
 		if plan.Cells.Subgrid.Against > 0 {
 			b.subgrid = findSubgridErrors(jobs, ladder, s.AverageAnnualLoss, cmp.Or(jobs.subgrid, &plan.Cells.Subgrid).Error)
+			b.subgrid.failing = failingLeveesOf(s)
 		} else {
 			b.cells = findCellErrors(jobs, ladder, s.AverageAnnualLoss)
-		}
-		if len(plan.Study.Reaches) > 0 && s.weighted != nil {
-			b.cells.breached = s.weighted.ranking
+			b.cells.failing = failingLeveesOf(s)
 		}
 		cells, subgrid := b.cells.ofMaps(s.DepthMaps), b.subgrid.ofMaps(s.DepthMaps)
 		for i := range s.MapErrors {
@@ -88,10 +93,13 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 	for i, loss := range s.Losses {
 		found := ofPeriod(loss.ReturnPeriod)
 		found.Sampling, found.Cells, found.Subgrid = float64(z95*loss.StandardError), cells[i], subgrid[i]
-		s.Losses[i].Errors = found.addedUp()
+		found.CellsUnmeasured = b.lacksCells(plan)
+		s.Losses[i].Errors, s.Losses[i].Leap = found.addedUp(), cmp.Or(b.cells.leapAt(loss.ReturnPeriod), b.subgrid.leapAt(loss.ReturnPeriod))
 	}
 	b.losses = s.BuildingLoss
 }
+
+func (b *biases) lacksCells(plan *Plan) bool { return plan.Cells != nil && b.cells.byDamage == nil }
 
 // against completes the errors of an average less another.
 func (b *biases) against(other *biases, plan *Plan, e Errors) *Errors {
@@ -102,7 +110,7 @@ func (b *biases) against(other *biases, plan *Plan, e Errors) *Errors {
 	for _, building := range plan.inDoubt {
 		e.Calm += change(building)
 	}
-	e.Subgrid = b.subgrid.less(&other.subgrid)
+	e.Subgrid, e.CellsUnmeasured = b.subgrid.less(&other.subgrid), b.lacksCells(plan)
 	e.Cut = math.Abs(b.cut-other.cut) + math.Abs(b.cutMargin-other.cutMargin)
 	// Two errors may cancel by chance, so a difference is no surer than its two losses are. The walls' check has measured a part already.
 	loss, otherLoss := total(b.losses), total(other.losses)

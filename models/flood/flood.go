@@ -94,7 +94,10 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 		return nil, err
 	}
 	results := summarise(plan.Study, plan)
-	results.Calibration = plan.Calibration
+	results.Calibration, results.Unchecked = plan.Calibration, s.Unchecked
+	if plan.Calibration.leavesUnchecked(s) {
+		results.Unchecked = append([]string{study.UncheckedHeights}, s.Unchecked...)
+	}
 	results.addWhatIsNotPriced(plan)
 	return results, nil
 }

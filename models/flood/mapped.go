@@ -70,7 +70,7 @@ func periodOf(peaks *chance.Peaks, year int) float64 { return 1 / (1 - peaks.Cha
 
 // depthsBetween returns the maps of depth whose periods lie among the study's own. Between two of those, depth is linear in the logarithm of the period.
 func depthsBetween(maps *study.Maps) (between []DepthMap) {
-	floods := maps.Floods
+	floods := maps.Given()
 	for _, period := range sim.MapPeriods {
 		next := sort.Search(len(floods), func(i int) bool { return floods[i].Period >= period })
 		if period < floods[0].Period || next == len(floods) || floods[0].Cells == nil {

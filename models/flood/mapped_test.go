@@ -16,7 +16,7 @@ import (
 
 func TestLossIsLinearInTheLogarithmOfAMapsPeriod(t *testing.T) {
 	t.Parallel()
-	site := brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'rarer'\nmaps = { 20 = '10.asc', 200 = '100.asc' }")
+	site := brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'rarer'\nmaps = { 20 = '10.asc', 200 = '100.asc' }\ndamage_begins = 20")
 	results := run(t, load(t, site, func(f *study.File) { f.Years, f.Uncertainty = 100_000, false }), t.TempDir(), nil)
 	baseline := results.Scenarios[0]
 	common, rare := baseline.Maps[0].Loss, baseline.Maps[1].Loss
@@ -26,6 +26,56 @@ func TestLossIsLinearInTheLogarithmOfAMapsPeriod(t *testing.T) {
 	}
 	if got := results.Scenarios[1].AverageAnnualLoss; math.Abs(2*got/want-1) > 0.001 {
 		t.Errorf("the same maps, half as often, give %v", got)
+	}
+}
+
+// underWater has maps of a level site with so many feet of water at each period, and the curves that flood init writes.
+func underWater(t *testing.T, buildings, keys string, feet map[int]float64) Scenario {
+	curves, err := os.ReadFile("muncie/data/curves.csv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	site := brook.Site{"curves.csv": string(curves), "b.csv": inventory + buildings, "study.toml": `seed = 1
+years = 100_000
+uncertainty = false
+buildings = { file = "b.csv", curves = "curves.csv", height_unit = "ft" }
+[maps]
+holds = "depth"
+unit = "ft"
+` + keys}
+	for period, depth := range feet {
+		name := fmt.Sprint(period, ".asc")
+		site.Append(name, fmt.Sprint("ncols 1\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1000\n", depth)).Append("study.toml", fmt.Sprintf("\nfiles.%d = %q", period, name))
+	}
+	return run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
+}
+
+// The percentages at 4 ft are those of the USACE's tables. Only for a house are both of the structure's value.
+func TestContentsArePricedOnTheValueThatTheirCurveIsAPercentageOf(t *testing.T) {
+	t.Parallel()
+	for building, want := range map[string]float64{
+		"RES1-1SNB,0,200000,100000": 0.471*200_000 + 0.257*200_000,
+		"RES1-1SNB,0,200000,0":      0.471 * 200_000,
+		"COM1,0,200000,100000":      0.329*200_000 + 0.64*100_000,
+	} {
+		if got := underWater(t, "1,500,500,"+building+"\n", "", map[int]float64{2: 0, 100: 4}).Maps[1].Loss; math.Abs(got-want) > 0.1 {
+			t.Errorf("%s loses %.2f, want %.2f", building, got, want)
+		}
+	}
+}
+
+func TestTheYearsBelowTheFirstMapLoseFromWhereDamageBegins(t *testing.T) {
+	t.Parallel()
+	const loss = 0.471 * 200_000
+	got := underWater(t, "1,500,500,RES1-1SNB,0,200000,0\n", "damage_begins = 4", map[int]float64{100: 4, 500: 4})
+	if want := loss * (1.0/4 - 1.0/100) / math.Log(100/4); math.Abs(got.AverageAnnualLoss/want-1) > 0.001 {
+		t.Errorf("the average is %.0f, want %.0f", got.AverageAnnualLoss, want)
+	}
+	if want := loss * math.Log(10.0/4) / math.Log(100/4); math.Abs(got.Losses[0].Loss/want-1) > 0.001 || math.Abs(got.WetChance[0]-0.05) > 1e-9 {
+		t.Errorf("the 10-year loss is %.0f, want %.0f; the site is wet in %v of years, want 0.05", got.Losses[0].Loss, want, got.WetChance[0])
+	}
+	if got.DamageBegins != 4 || len(got.Maps) != 2 || got.DepthMaps[0].ReturnPeriod != 100 {
+		t.Errorf("it lists the maps %+v from %v years, and draws depths from %d", got.Maps, got.DamageBegins, got.DepthMaps[0].ReturnPeriod)
 	}
 }
 
@@ -51,8 +101,9 @@ func TestPhiladelphiasMapsAsTheyCome(t *testing.T) {
 	dir := outside.Path(t, "grids-philadelphia")
 	s := load(t, brook.Site{"study.toml": fmt.Sprintf(`seed = 1
 years = 1_000_000
-buildings = { file = '%[1]s/buildings.gpkg', height_unit = "ft", curves = '%[1]s/curves.csv' }
+buildings = { file = '%[1]s/buildings.gpkg', height_unit = "ft", curves = '%[1]s/curves.csv', contents_percent_of = "contents" }
 [maps]
+damage_begins = 10
 holds = "depth"
 unit = "ft"
 files = { 10 = '%[1]s/depth_10yr.tif', 50 = '%[1]s/depth_50yr.tif', 100 = '%[1]s/depth_100yr.tif', 500 = '%[1]s/depth_500yr.tif' }`, dir)}, nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // behindARoad has a house there, and a culvert that lets the river in.
@@ -27,57 +28,31 @@ culvert = [{ ends = [[226, 76], [226, 176]], `+culvert+" }]\n"+keys).Replace("st
 		Append("o.csv", fmt.Sprintf("occtype,first_floor_sd_m,value_minus_pct,value_plus_pct\nRES,%v,0,0\n", floorSD))
 }
 
-func TestASteadyFloodGoesOnWhileAMeadowFillsByMillimetres(t *testing.T) {
+// A pipe of 0.1 m would take five months to fill the meadow, so no flood that runs until it has settled would show its loss.
+func TestASteadyFloodThroughACulvertNeedsALength(t *testing.T) {
 	t.Parallel()
-	depthAfter := func(keys string) float64 {
-		return load(t, behindARoad(0, 0, "diameter = 0.9", keys), nil).Scenarios[0].Site.Solve(85).Depths()[1]
-	}
-	if got, want := depthAfter(""), depthAfter("hydraulics = { duration_hours = 400 }"); want < 0.2 || math.Abs(got-want) > 0.02 {
-		t.Errorf("the house has %.3f m of water, and %.3f m after 400 hours", got, want)
-	}
-}
-
-// checkMeadowFills wants it as deep as behind a wide culvert, since a steady flood brings it to the river's level through any.
-func checkMeadowFills(t *testing.T, culvert string) {
-	t.Helper()
-	depthBehind := func(culvert string) float64 {
-		return load(t, behindARoad(0, 0, culvert, ""), nil).Scenarios[0].Site.Solve(85).Depths()[1]
-	}
-	if got, want := depthBehind(culvert), depthBehind("diameter = 1.5, barrels = 6"); want < 0.2 || math.Abs(got-want) > 0.05 {
-		t.Errorf("the house has %.3f m of water, and %.3f m behind a wide culvert", got, want)
+	const pipe = "diameter = 0.1"
+	inAScenario := behindARoad(0, 0, pipe, "").Replace("study.toml", "culvert = [", "[[scenario]]\nname = 'pipe'\nculvert = [")
+	for _, site := range []brook.Site{behindARoad(0, 0, pipe, ""), inAScenario} {
+		if _, err := study.Load(site.Write(t), nil); !strings.Contains(fmt.Sprint(err), "under [hydraulics]: duration_hours") {
+			t.Errorf("with no length, it gives %v", err)
+		}
 	}
 }
 
-func TestASteadyFloodGoesOnForWeeksBehindANarrowCulvert(t *testing.T) {
+// The pipe is drowned at its inlet and free at its outlet. By hand, it passes A√(2gH ÷ (1.5 + 2gn²L ÷ R^(4/3))).
+func TestAMeadowGetsWhatItsPipePassesInTheStatedHours(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
-	checkMeadowFills(t, "diameter = 0.3")
-}
-
-// The meadow fills for weeks over a low place in its road. One scenario's culvert is in the hill across the river, and the other's flap stays shut.
-func TestACulvertThatFillsNothingLengthensNoFlood(t *testing.T) {
-	tier.Numerical(t)
-	t.Parallel()
-	site := madeUp(10, 9, 50, func(x, y float64) float64 {
-		if y > 150 {
-			return 1.5
-		} else if x == 225 && y == 125 {
-			return 1.897
-		}
-		return x/2000 + []float64{5, 0, 6}[int(y/50)]
-	}, "house,275,325,RES,0,1000000,0\n", `years = 100
-flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.1, log_skew = -0.5 }
-inflow = { edge = "east", from = 50, to = 100 }
-outflow = [{ edge = "west", from = 50, to = 100, slope = 0.0005 }]
-scenario = [
-  { name = "pipe", culvert = [{ ends = [[126, 26], [326, 26]], diameter = 1 }] },
-  { name = "drain", culvert = [{ ends = [[326, 176], [326, 76]], diameter = 0.9, flap = true }] },
-]
-`)
-	for _, scenario := range load(t, site, nil).Scenarios {
-		if flood := scenario.Site.Solve(85); flood.Seconds != 96*3600 {
-			t.Errorf("the flood of %s lasts %v hours", scenario.Name, flood.Seconds/3600)
-		}
+	const diameter, length, hours, g = 0.2, 100, 48, 9.81
+	site := behindARoad(0, 0, fmt.Sprint("diameter = ", diameter, ", inverts = [1, 1]"), fmt.Sprint("hydraulics = { ramp_hours = 0.1, duration_hours = ", hours, " }"))
+	river := &load(t, site, nil).Scenarios[0].Site.River
+	flood := river.Flood(85)
+	const inlet, outlet = 7*10 + 4, 5*10 + 4
+	head := river.Terrain.Bed[inlet] + flood.Depth(inlet) - river.Terrain.Bed[outlet] - flood.Depth(outlet)
+	flow := math.Pi * diameter * diameter / 4 * math.Sqrt(2*g*head/(1.5+2*g*0.013*0.013*length/math.Pow(diameter/4, 4.0/3)))
+	if got, want := flood.Culverts[0].Volume, flow*hours*3600; flood.Seconds != hours*3600 || math.Abs(got/want-1) > 0.05 {
+		t.Errorf("in %v hours it passes %.0f m³, want %.0f", flood.Seconds/3600, got, want)
 	}
 }
 
@@ -86,10 +61,10 @@ func TestASteadyFloodIsAdvisedOnlyWhatGivesItMoreTime(t *testing.T) {
 	for keys, want := range map[string]string{
 		"hydraulics = { duration_hours = 6 }":   "leave it out",
 		"hydraulics = { duration_hours = 240 }": "raise hydraulics.duration_hours, or give the inflow a hydrograph",
-		"":                                      "for a wide polder give the inflow a hydrograph",
+		"":                                      "set a longer hydraulics.duration_hours",
 	} {
-		river := &load(t, behindARoad(0, 0, "diameter = 0.3", keys), nil).Scenarios[0].Site.River
-		if got := steadyRemedy(river, river.LongestSeconds()/3600); !strings.Contains(got, want) {
+		river := &load(t, oneHouse(300, 0, "years = 100\n"+keys), nil).Scenarios[0].Site.River
+		if got := steadyRemedy(river, river.MostSeconds/3600); !strings.Contains(got, want) {
 			t.Errorf("with %q the advice is to %s", keys, got)
 		}
 	}
@@ -103,7 +78,7 @@ func TestWaterThatOnlyDrawnFloorsMeetCountsInTheChecksAndErrors(t *testing.T) {
 		t.Errorf("floods that miss half of the loss give %v", err)
 	}
 	for _, floor := range []float64{0.4, 0.5, 0.6, 0.9} {
-		got := run(t, load(t, behindARoad(floor, 0.3, "diameter = 1.5, barrels = 6", ""), nil), t.TempDir(), nil).Scenarios[0]
+		got := run(t, load(t, behindARoad(floor, 0.3, "diameter = 1.5, barrels = 6", "hydraulics = { duration_hours = 96 }"), nil), t.TempDir(), nil).Scenarios[0]
 		if got.Errors.Ladder == 0 || got.Errors.Ladder > got.AverageAnnualLoss {
 			t.Errorf("with floors at %v m, a loss of %v has the errors %+v", floor, got.AverageAnnualLoss, got.Errors)
 		}
@@ -112,7 +87,7 @@ func TestWaterThatOnlyDrawnFloorsMeetCountsInTheChecksAndErrors(t *testing.T) {
 
 func TestARoughLossIsNearTheMeanOfTheYearsDraws(t *testing.T) {
 	t.Parallel()
-	portfolio := &load(t, behindARoad(1, 0.3, "diameter = 1", ""), nil).Scenarios[0].Portfolio
+	portfolio := &load(t, behindARoad(1, 0.3, "diameter = 1", "hydraulics = { duration_hours = 12 }"), nil).Scenarios[0].Portfolio
 	years, pricer := make([]uint64, 1<<17), damage.NewPricer(portfolio, chance.NewSource([32]byte{1}))
 	for i := range years {
 		years[i] = uint64(i)

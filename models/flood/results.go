@@ -45,6 +45,8 @@ type Results struct {
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
 
+	// Unchecked is what the study file has let pass without a check, such as [study.UncheckedHeights].
+	Unchecked   []string       `json:"unchecked,omitempty"`
 	Calibration *Calibration   `json:"calibration,omitempty"`
 	LeftOut     *LeftOut       `json:"left_out,omitempty"`
 	Unread      []study.Unread `json:"unread_columns,omitempty"`
@@ -79,6 +81,8 @@ type Scenario struct {
 	MapErrors []MapError `json:"map_errors,omitempty"`
 	// Subgrid is the error of the solver's larger cells on this terrain, if it is not the baseline's.
 	Subgrid *subgrid.Choice `json:"subgrid,omitempty"`
+	// DamageBegins is the return period from which the loss rises to that of the first of the Maps, if it does not begin with that.
+	DamageBegins float64 `json:"damage_begins,omitempty"`
 	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
 	Floods []Flood     `json:"floods,omitempty"`
 	Maps   []MapLoss   `json:"maps,omitempty"`
@@ -117,6 +121,8 @@ type PeriodLoss struct {
 	Range         *Range  `json:"range,omitempty"`
 	StandardError float64 `json:"standard_error"`
 	Errors        *Errors `json:"errors,omitempty"`
+	// Leap is nil unless the study cannot tell the Loss, and so shows none.
+	Leap *Leap `json:"leap,omitempty"`
 }
 
 // Difference is a scenario's average annual loss minus that of the one which it is against, with its
@@ -125,8 +131,6 @@ type Difference struct {
 	Against string `json:"against"`
 	// DiffersIn names the kinds of change between the two, such as [study.SeaChange].
 	DiffersIn []string `json:"differs_in"`
-	// CellError is about the most by which far smaller cells would move the Mean. Only a change with levees has it measured.
-	CellError float64 `json:"cell_size_error,omitempty"`
 
 	Mean          float64 `json:"mean"`
 	StandardError float64 `json:"standard_error"`
@@ -176,6 +180,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
 			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, outputs[sim.MapLossOutput])
+			if len(maps.Given()) < len(maps.Floods) {
+				scenario.DamageBegins, scenario.Maps = scenario.Maps[0].ReturnPeriod, scenario.Maps[1:]
+			}
 			scenario.DepthMaps = depthsBetween(maps)
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)

@@ -110,8 +110,8 @@ func (w writing) write(v valley) brook.Site {
 	lowEnd := map[[2]bool]string{{false, false}: "east", {true, false}: "west", {false, true}: "north", {true, true}: "south"}[[2]bool{w.mirrored, w.transposed}]
 	site.Append("study.toml", fmt.Sprintf(`seed = 1
 years = 1000
-terrain = { file = "terrain.asc", unit = %q, elevation_unit = %q }
-buildings = { file = "buildings.csv", height_unit = %[2]q, curves = "curves.csv" }
+terrain = { file = "terrain.asc", unit = %q, elevation_unit = %q, unchecked = true }
+buildings = { file = "buildings.csv", height_unit = %[2]q, curves = "curves.csv", contents_percent_of = "contents" }
 tributary = [{ point = [%s], flow = %v }]
 `, length, height, w.place(3, 4), 5*perCumec))
 	if v.surgeAt == 0 {

@@ -26,7 +26,7 @@ func madeUp(columns, rows int, size float64, ground func(x, y float64) float64, 
 	return brook.Site{
 		"terrain.asc": string(terrain), "buildings.csv": inventory + buildings,
 		"curves.csv": "occtype,part,depth_m,damage_pct\nRES,structure,0,0\nRES,structure,10,100\nRES,contents,0,0\nRES,contents,10,100\n",
-		"study.toml": "seed = 1\nterrain = { file = 'terrain.asc', unit = 'm' }\nbuildings = { file = 'buildings.csv', height_unit = 'm', curves = 'curves.csv' }\n" + keys,
+		"study.toml": "seed = 1\nterrain = { file = 'terrain.asc', unit = 'm', unchecked = true }\nbuildings = { file = 'buildings.csv', height_unit = 'm', contents_percent_of = 'contents', curves = 'curves.csv' }\n" + keys,
 	}
 }
 

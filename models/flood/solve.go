@@ -102,7 +102,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 		watch.Cells = append(watch.Cells, point.Cell)
 	}
 	mostRows := contract.MaxConcatBytes / contract.ValueBytes / columns / 2 // with room for a hydrograph that is stretched
-	watch.Seconds = max(min(historySeconds, site.River.Seconds/fewestHistoryRows), site.River.LongestSeconds()*(1+event.Length)/float64(mostRows))
+	watch.Seconds = max(min(historySeconds, site.River.Seconds/fewestHistoryRows), site.River.MostSeconds*(1+event.Length)/float64(mostRows))
 	file := jobFile{Args: []string{sim.Grid}, Seed: "none", Shards: 1, site: new(layout.Site(site)), Outputs: map[string]output{
 		sim.GridOutput:    {Type: contract.I64, Length: 1, Reduce: contract.Concat},
 		sim.SpeedOutput:   {Type: contract.I64, Length: 1, Reduce: contract.Concat},

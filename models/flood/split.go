@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 func canSplit(r *hydro.River) bool {
-	return r.Terrain.Subgrid.Size == 0 && 4*subgrid.Bytes(r, 1) <= subgrid.PilotBytes
+	return r.Terrain.Subgrid.Size == 0 && 4*subgrid.Bytes(r, 1) <= study.MostFloodBytes
 }
 
 // solveSplit solves a comparison on cells of half the size, and on a scenario's own.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -114,8 +115,16 @@ func TestAnErrorThatWasNotMeasuredIsNotGiven(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
 	s := load(t, brook.Fine(2), func(f *study.File) { f.Hydraulics.Subgrid, f.Years = new(2), 1000 })
-	if stated := run(t, s, t.TempDir(), nil).Cells.SplitError; stated != nil {
-		t.Errorf("a study on a sub-grid gives %v", *stated)
+	if got := run(t, s, t.TempDir(), nil); got.Cells.SplitError != nil || !got.Scenarios[0].Errors.CellsUnmeasured || !got.Scenarios[0].Losses[0].Errors.CellsUnmeasured {
+		t.Errorf("a study on a sub-grid gives %+v, and the errors %+v", got.Cells, got.Scenarios[0].Errors)
+	}
+}
+
+func TestTheCellsAreSplitAsLongAsAShardCanHoldThem(t *testing.T) {
+	for side, want := range map[int]bool{1300: true, 2400: true, 3000: false} {
+		if got := canSplit(&hydro.River{Terrain: hydro.Terrain{Columns: side, Rows: side, Bed: make([]float64, side*side)}}); got != want {
+			t.Errorf("%d² cells can be split: %v", side, got)
+		}
 	}
 }
 

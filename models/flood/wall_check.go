@@ -286,11 +286,7 @@ func compareChanges(whole, halved lossPair) HalvedChange {
 func (r *Results) withholdUnsureChanges(plan *Plan) {
 	for i := range r.Scenarios {
 		scenario := &r.Scenarios[i]
-		switch scenario.Walls = plan.walls[i].check; {
-		case scenario.Walls == nil:
-		case scenario.Walls.Holds:
-			scenario.Difference.CellError = scenario.Walls.cellError(r.Scenarios[r.Study.Scenarios[i].Against].AverageAnnualLoss)
-		default:
+		if scenario.Walls = plan.walls[i].check; scenario.Walls != nil && !scenario.Walls.Holds {
 			scenario.Difference = nil
 		}
 	}

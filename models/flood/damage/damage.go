@@ -22,7 +22,7 @@ type Building struct {
 	Occupancy           int     // index into the portfolio's
 	Floor               float64 // height of the first floor above the ground
 	Onset               float64 // depth above that floor at which damage begins
-	Structure, Contents float64 // values in cents
+	Structure, Contents float64 // the values, in cents, that its two curves give shares of
 }
 
 // Curve gives the share of a value that is lost, by depth above the first floor. A

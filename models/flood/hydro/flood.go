@@ -18,9 +18,6 @@ const (
 	creepingRise = 0.0002
 	// SettlingHours is how long a flood is given to settle, unless its study says.
 	SettlingHours = 96
-	// CulvertHours is how long it may then go on while a culvert fills some land. Over a bank, a
-	// polder fills slowly only in a narrow range of sizes. Through a culvert it may take weeks in all of them.
-	CulvertHours = 1000
 	// leastRunOn is the seconds that a flood is given beyond its end, however late that is.
 	leastRunOn = 12 * 3600
 
@@ -81,8 +78,7 @@ type Flood struct {
 	bands   []band
 	bores   bores
 
-	structures  structures
-	culvertRise float64 // as Rising, only where a culvert pours out
+	structures structures
 }
 
 // Depth returns the water in a cell: at the end of a steady flood, or else at its highest.
@@ -140,21 +136,10 @@ func (f *Flood) finish() {
 	f.runPast(r.Seconds)
 	f.runUntil(r.Seconds)
 	f.settle(r.MostSeconds)
-	for most := r.LongestSeconds(); f.culvertRise > creepingRise && f.Seconds < most; {
-		f.runUntil(min(f.Seconds+settlingSeconds, most))
-	}
 	if r.Steady {
 		f.keepFastest(f.solver.reached.list())
 	}
 	f.Stored = f.volume()
-}
-
-// LongestSeconds returns the time by which any of its floods has ended.
-func (r *River) LongestSeconds() float64 {
-	if r.Steady && r.MostSeconds > r.Seconds && len(r.Culverts) > 0 {
-		return max(r.MostSeconds, CulvertHours*3600)
-	}
-	return r.MostSeconds
 }
 
 // RunOn goes on with a flood that ended before it had settled, to show how much deeper its water would have come.

@@ -56,18 +56,10 @@ func (s *solver) stillWells(l *link) {
 
 // measureRise compares the gauges with their readings of some seconds ago.
 func (f *Flood) measureRise(before []gauge, seconds float64) {
-	f.Rising, f.RisingAt, f.culvertRise = 0, 0, 0
-	firstOfCulverts := len(before) - 2*len(f.structures.culverts)
+	f.Rising, f.RisingAt = 0, 0
 	for i, now := range f.readGauges() {
-		rise := (now.depth - before[i].depth) * 3600 / seconds
-		if rise > f.Rising {
+		if rise := (now.depth - before[i].depth) * 3600 / seconds; rise > f.Rising {
 			f.Rising, f.RisingAt = rise, now.cell
-		}
-		if end := i - firstOfCulverts; end >= 0 && f.Culverts[end/2].feeds(end%2 == 1) {
-			f.culvertRise = max(f.culvertRise, rise)
 		}
 	}
 }
-
-// feeds reports whether water last went to one of its ends. Behind a shut flap, a polder may be filling some other way.
-func (p *Passage) feeds(toEnd bool) bool { return toEnd && p.Flow > 0 || !toEnd && p.Flow < 0 }

@@ -82,6 +82,13 @@ func expected(frequency chance.Frequency, flows, losses []float64) (mean float64
 
 func TestDamageFromTheLevelsOfHECRAS(t *testing.T) {
 	_, s := central(t)
+	// The published losses take every contents curve to be of val_cont. For 13 houses, that is not the value which theirs is of.
+	rightly := reference(t, "flows.csv", "loss_by_basis_usd")
+	published := *s
+	published.Portfolio.Buildings = slices.Clone(s.Portfolio.Buildings)
+	for i, dollars := range reference(t, "../data/buildings.csv", "val_cont") {
+		published.Portfolio.Buildings[i].Contents = 100 * dollars
+	}
 	flows, want := reference(t, "flows.csv", "flow_cfs"), reference(t, "flows.csv", "loss_usd")
 	var losses []float64
 	for i, flow := range flows {
@@ -90,7 +97,10 @@ func TestDamageFromTheLevelsOfHECRAS(t *testing.T) {
 			// Levels have two decimals, so some lie exactly at a building's onset.
 			water[b] = water[b]*foot - s.Site.Plots[b].Ground + 1e-5
 		}
-		if losses = append(losses, dollars(s, water)); math.Abs(losses[i]-want[i]) > 1e-3*want[i] {
+		if got := dollars(s, water); math.Abs(got-rightly[i]) > 1e-4*rightly[i] {
+			t.Errorf("%v cfs, by each curve's own basis: $%.0f, want $%.0f", flow, got, rightly[i])
+		}
+		if losses = append(losses, dollars(&published, water)); math.Abs(losses[i]-want[i]) > 1e-3*want[i] {
 			t.Errorf("%v cfs: $%.0f, want $%.0f", flow, losses[i], want[i])
 		}
 	}

@@ -27,8 +27,11 @@ func describeCalibration(c *flood.Calibration) Fact {
 
 // describeObserved counts the dry points. The water that they are compared with may be far away.
 func describeObserved(c *flood.Calibration) string {
-	points, dry, squares := 0, 0, 0.0
+	points, dry, ratings, squares := 0, 0, 0, 0.0
 	for _, fit := range c.Floods {
+		if fit.IsRating {
+			ratings++
+		}
 		points, squares = points+fit.Points, squares+float64(float64(fit.RMSE*fit.RMSE)*float64(fit.Points))
 		for _, reading := range fit.Readings {
 			if reading.Depth == 0 {
@@ -39,7 +42,14 @@ func describeObserved(c *flood.Calibration) string {
 	if dry == points {
 		return "This study is not calibrated: the model leaves every observed point dry. Add levels from the channel, or from deep water."
 	}
-	text := fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.Plural(len(c.Floods), "observed flood", ""), math.Sqrt(squares/float64(points)), c.Unit)
+	var sources []string
+	if floods := len(c.Floods) - ratings; floods > 0 {
+		sources = append(sources, english.Plural(floods, "observed flood", ""))
+	}
+	if ratings > 0 {
+		sources = append(sources, english.Plural(ratings, "gauge's rating", "gauges' ratings"))
+	}
+	text := fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.WordSeries(sources, "and"), math.Sqrt(squares/float64(points)), c.Unit)
 	if dry > 0 {
 		text += fmt.Sprintf(" The model leaves %s of those points dry.", count(dry))
 	}
@@ -56,7 +66,20 @@ func describeEvidence(s *study.Study) (facts []Fact) {
 		facts = append(facts, Fact{"Survey", span(s.Surveyed)})
 	}
 	for _, observed := range s.Observed {
-		facts = append(facts, Fact{"Observed", fmt.Sprintf("Flood %s, of %s: %s", observed.Name, flowText(s, observed.Event.Size), span(observed.Points))})
+		for _, flood := range observed.Floods {
+			facts = append(facts, Fact{"Observed", fmt.Sprintf("Flood %s, of %s: %s", observed.Name, flowText(s, flood.Event.Size), span(flood.Points))})
+		}
+	}
+	return append(facts, DescribeUnchecked(s.Unchecked)...)
+}
+
+// DescribeUnchecked says what a study file has let pass without a check.
+func DescribeUnchecked(unchecked []string) (facts []Fact) {
+	for _, what := range unchecked {
+		facts = append(facts, Fact{"Unchecked", map[string]string{
+			study.UncheckedHeights: "The terrain is unchecked: nothing from outside it confirms its heights. One that was smoothed, or is in the wrong unit, can give ten times the loss.",
+			study.UncheckedDatum:   "The vertical datum is unchecked: the study does not say that its water levels and its ground have the same one.",
+		}[what]})
 	}
 	return facts
 }

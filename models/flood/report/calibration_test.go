@@ -16,7 +16,7 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,100.97\nbed,850,450,101.5\n")
 	page := write(t, run(t, site))("report.html")
 	for text, want := range map[string]bool{
-		"not calibrated": false, "fits 2 levels of 1 observed flood with an RMSE of 0.2": true, "leaves 1 of those points dry": true,
+		"is unchecked": false, "not calibrated": false, "fits 2 levels of 1 observed flood with an RMSE of 0.2": true, "leaves 1 of those points dry": true,
 		"1 surveyed height with an RMSE of 0.10 m": true, "Flood &lt;May&gt;, of 1": true, "1 point, from 101.30": true, "0.30 at hill": true,
 	} {
 		if strings.Contains(page, text) != want {
@@ -28,7 +28,7 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 func TestMarksThatTheModelLeavesDryCalibrateNothing(t *testing.T) {
 	t.Parallel()
 	site := brook.New().Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,101.4\n")
-	if page := write(t, run(t, site))("report.html"); !strings.Contains(page, "not calibrated: the model leaves every observed point dry") || strings.Contains(page, "It fits") {
+	if page := write(t, run(t, site))("report.html"); !strings.Contains(page, "not calibrated: the model leaves every observed point dry") || strings.Contains(page, "It fits") || !strings.Contains(page, "The terrain is unchecked") {
 		t.Error("water that is 400 m from the only mark passes for a fit")
 	}
 }

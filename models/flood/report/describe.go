@@ -64,7 +64,7 @@ func Describe(s *study.Study) []Fact {
 
 func describeMaps(s *study.Study) (facts []Fact) {
 	floods := s.Scenarios[0].Maps.Floods
-	for _, m := range floods {
+	for _, m := range s.Scenarios[0].Maps.Given() {
 		facts = append(facts, Fact{"Flood map", fmt.Sprintf("%v years: %s, with water at %s buildings.", m.Period, m.File, count(m.Wet()))})
 	}
 	if s.OffMaps > 0 {
@@ -167,7 +167,7 @@ func describeWater(s *study.Study) string {
 	}
 	text := fmt.Sprintf("Local-inertial solver, %s, %d inflow and %d outflow cells%s, %s %.4g hours", roughness, inlets, len(river.Outlets), also, read, river.Seconds/3600)
 	if river.MostSeconds > river.Seconds {
-		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.LongestSeconds()/3600)
+		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.MostSeconds/3600)
 	}
 	text += ". "
 	if s.Mode == sim.Fast {

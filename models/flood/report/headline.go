@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -20,11 +21,27 @@ func Headline(results *flood.Results) []Fact {
 	if results.Scenarios[0].AverageAnnualLoss == 0 {
 		rarest = describeRarest(results)
 	}
-	return slices.Concat(describeErrors(results), describePrecision(results), rarest, []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
+	return slices.Concat(DescribeUnchecked(results.Unchecked), describeBelowTheMaps(results), describeErrors(results), describeLeaps(results), describePrecision(results), rarest, []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
 }
 
 // HeadlineFacts stand beside the range.
 func (p page) HeadlineFacts() []Fact { return Headline(p.Results) }
+
+// describeBelowTheMaps says what the years that are commoner than the first map are taken to lose.
+func describeBelowTheMaps(results *flood.Results) []Fact {
+	s := &results.Scenarios[0]
+	if len(s.Maps) == 0 || s.Maps[0].Loss == 0 || s.Maps[0].ReturnPeriod == 1 {
+		return nil
+	}
+	first := s.Maps[0]
+	if s.DamageBegins == 0 {
+		return []Fact{{"Below the maps", fmt.Sprintf("No flood that is commoner than the %v-year map is taken to do any damage.", first.ReturnPeriod)}}
+	}
+	// The integral of a loss that is linear in the logarithm of the period, over the chance.
+	loss := first.Loss * ((1/s.DamageBegins-1/first.ReturnPeriod)/portable.Log(first.ReturnPeriod/s.DamageBegins) - 1/first.ReturnPeriod)
+	return []Fact{{"Below the maps", fmt.Sprintf("About %s of the average comes from floods that no map shows: the loss is taken to rise from nothing at %v years to that of the %v-year map.",
+		Money(results.Currency).Short(loss), s.DamageBegins, first.ReturnPeriod)}}
+}
 
 func describeInTheWater(results *flood.Results) (facts []Fact) {
 	if out := results.LeftOut; out != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -223,7 +224,7 @@ func TestThePageLeadsWithTheRecordsRange(t *testing.T) {
 
 func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
 	tier.Long(t)
-	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\nlevee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n"))
+	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\nlevee = [{line = [[1, 505], [1599, 505]], raise = 2}]\n"))
 	dyke := &results.Scenarios[1]
 	for _, step := range []struct {
 		change func()
@@ -244,5 +245,30 @@ func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
 		if withheld := strings.Contains(string(table), ",,false"); len(table) == 0 || withheld == dyke.Walls.Holds {
 			t.Errorf("where the page says %q, the buildings' changes are\n%.300s", step.want, table)
 		}
+	}
+}
+
+// This dyke runs through some of the buildings, so both the cells and the walls give its saving an error.
+func TestTheErrorsOnAScenariosCardAreThoseOfItsResults(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	file := write(t, run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\nlevee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n")))
+	var saved flood.Results
+	if err := json.Unmarshal([]byte(file(report.ResultsFile)), &saved); err != nil {
+		t.Fatal(err)
+	}
+	e, money := saved.Scenarios[1].Difference.Errors, report.Money("USD")
+	_, card, _ := strings.Cut(file(report.PageFile), "From sampling alone")
+	card, _, _ = strings.Cut(card, "</div>")
+	_, card, _ = strings.Cut(card, "</p>")
+	var want []string
+	for _, amount := range []float64{e.Total, e.Sampling, e.Ladder, e.Cut, e.Calm, e.Cells, e.Walls} {
+		if amount >= 0.5 {
+			want = append(want, money.Short(amount))
+		}
+	}
+	got := regexp.MustCompile(`\$[\d.,]*\d[A-Za-z]?`).FindAllString(card, -1)
+	if !slices.Equal(got, want) || !strings.Contains(card, money.Short(e.Cells)+" from the size of the cells") {
+		t.Errorf("the card says %q, and the errors are %+v", card, *e)
 	}
 }

@@ -24,9 +24,10 @@ func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 	}{
 		{WorksChange, func(f scenarioFile) any { // all but the other kinds, so that no new key goes unseen
 			f.Name, f.Against, f.Maps, f.RaiseFloors, f.RaiseWhere, f.SeaRise, f.FlowFactor = "", "", nil, 0, nil, 0, nil
+			f.DamageBegins = nil
 			return f
 		}},
-		{MapsChange, func(f scenarioFile) any { return f.Maps }},
+		{MapsChange, func(f scenarioFile) any { return []any{f.Maps, f.DamageBegins} }},
 		{FloorsChange, func(f scenarioFile) any { return fmt.Sprint(f.RaiseFloors, f.RaiseWhere) }},
 		{SeaChange, func(f scenarioFile) any { return f.SeaRise }},
 		{FlowsChange, func(f scenarioFile) any { return fmt.Sprint(f.FlowFactor) }}, // 2 and 2.0 are one factor

@@ -55,7 +55,7 @@ func (l *loader) buildings() error {
 	if l.file.Maps != nil {
 		water = l.onMaps
 	}
-	for _, step := range []func(*columns) error{l.identify, locate, water, l.appraise, l.classify, l.checkValues} {
+	for _, step := range []func(*columns) error{l.identify, locate, water, l.appraise, l.classify, l.checkValues, l.priceContents} {
 		if err := step(l.inventory); err != nil {
 			return err
 		}

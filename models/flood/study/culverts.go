@@ -47,6 +47,7 @@ func (l *loader) layCulverts(site *sim.Site, files []culvertFile) error {
 	if len(files) > maxCulverts {
 		return fmt.Errorf("%d culverts are more than the limit of %d", len(files), maxCulverts)
 	}
+	l.needLength(len(files))
 	site.River.Culverts = nil
 	for i, f := range files {
 		culvert, err := l.culvert(f, &site.River.Terrain)

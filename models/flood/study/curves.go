@@ -61,6 +61,9 @@ func (l *loader) readCurves() (occupancies, error) {
 	if row := slices.IndexFunc(curves, func(curve *damage.Curve) bool { return len(curve.Points) == 1 }); row >= 0 {
 		return nil, t.Errorf(row, "no other row is of the %s curve for %q", parts[row], names[row])
 	}
+	if l.bases, err = readBases(c); err != nil {
+		return nil, err
+	}
 	return kinds, l.checkShapes(c, curves, depths)
 }
 

@@ -117,8 +117,11 @@ func spread(key string, value any, least, most float64, convert func(float64) fl
 
 // manning reads the roughness, and returns the likeliest.
 func (l *loader) manning() (n float64, err error) {
-	draws := &l.baseline.Site.Draws
-	draws.Roughness, err = spread("hydraulics.manning_n", l.file.Hydraulics.ManningN, smoothest, roughest, func(n float64) float64 { return n })
+	draws, stated := &l.baseline.Site.Draws, l.file.Hydraulics.ManningN
+	if stated == nil { // a grid may cover every cell
+		stated = usualRoughness
+	}
+	draws.Roughness, err = spread("hydraulics.manning_n", stated, smoothest, roughest, func(n float64) float64 { return n })
 	return draws.Roughness.Mode, err
 }
 

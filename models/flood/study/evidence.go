@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -32,11 +33,21 @@ type observedFile struct {
 	Sea      *float64 `toml:"sea"`
 	Rain     *float64 `toml:"rain"`
 	Breaches []string `toml:"breaches"`
+
+	// A gauge's place and its pairs of a size and a level stand for Size and Points.
+	Point  []float64   `toml:"point"`
+	Rating [][]float64 `toml:"rating"`
+}
+
+// An Observation is one flood that was seen, or a gauge's rating, which has a flood of one point for each of its pairs.
+type Observation struct {
+	Name     string
+	IsRating bool
+	Floods   []ObservedFlood
 }
 
 // ObservedFlood is a flood of the baseline's site whose levels are known.
 type ObservedFlood struct {
-	Name   string
 	Event  sim.Event
 	Points []Point // each with its level
 }
@@ -48,18 +59,40 @@ func (l *loader) evidence() error {
 			return err
 		}
 	}
-	if len(l.file.Observed) > maxObservedFloods {
-		return fmt.Errorf("%d observed floods are more than the limit of %d", len(l.file.Observed), maxObservedFloods)
-	}
+	floods := 0
 	for i, f := range l.file.Observed {
 		f.Name = cmp.Or(f.Name, fmt.Sprint(i+1))
-		flood, err := l.observedFlood(f)
+		observation, err := l.observation(f)
 		if err != nil {
 			return fmt.Errorf("observed flood %q: %w", f.Name, err)
 		}
-		l.Observed = append(l.Observed, flood)
+		if floods += len(observation.Floods); floods > maxObservedFloods {
+			return fmt.Errorf("the observed floods are more than the limit of %d, which counts each pair of a rating", maxObservedFloods)
+		}
+		l.Observed = append(l.Observed, observation)
+	}
+	l.MayBeUnchecked = l.file.Terrain.Unchecked
+	switch {
+	case len(l.Observed) > 0, l.SurveyShowsRelief():
+	case l.MayBeUnchecked:
+		l.Unchecked = append(l.Unchecked, UncheckedHeights)
+	default:
+		survey := "a terrain.survey with points in the channel and on crests"
+		if name := l.file.Terrain.Survey; name != "" {
+			survey = name + " a column feature, which says channel for the points in a channel's bed and crest for those on top of a bank, with some of each"
+		}
+		l.need("under [terrain]: "+UncheckedLine, "Nothing checks the terrain's heights, and one that was smoothed or is in the wrong unit can give ten times the loss. "+
+			"Give %s, or an [[observed]] flood or gauge's rating. Or have the headline say that there is no check", survey)
 	}
 	return nil
+}
+
+// SurveyShowsRelief reports whether it has points where smoothing moves a terrain most. On level land, a smoothed one fits as well as the true one.
+func (s *Study) SurveyShowsRelief() bool {
+	has := func(feature string) bool {
+		return slices.ContainsFunc(s.Surveyed, func(p Point) bool { return strings.EqualFold(p.feature, feature) })
+	}
+	return has("channel") && has("crest")
 }
 
 // readHeights reads places that have a height, in a named column or else in one that starts with stem.
@@ -110,30 +143,62 @@ func (l *loader) heightsAround(terrain *hydro.Terrain, middle int) (lowest, high
 	return lowest, highest
 }
 
-func (l *loader) observedFlood(f observedFile) (flood ObservedFlood, err error) {
-	draws := &l.baseline.Site.Draws
-	flood = ObservedFlood{Name: f.Name, Event: sim.Event{Roughness: draws.Roughness.Mode, Length: draws.Length.Mode, Shift: draws.Shift.Mode, Infiltration: draws.Infiltration.Mode}}
-	if f.Size == nil {
-		return flood, fmt.Errorf("give its size, which is its peak %s in %s", l.SizeName(), l.Flow.Name)
+func (l *loader) observation(f observedFile) (Observation, error) {
+	o := Observation{Name: f.Name, IsRating: f.Rating != nil || f.Point != nil}
+	if o.IsRating {
+		var err error
+		o.Floods, err = l.rating(f)
+		return o, err
 	}
-	if flood.Event.Size, err = l.SizeOf(*f.Size); err != nil {
-		return flood, err
+	event, err := l.observedEvent(f)
+	if err != nil {
+		return o, err
+	}
+	points, err := l.readHeights("points", f.Points, f.Column, "observed")
+	o.Floods = []ObservedFlood{{event, points}}
+	return o, err
+}
+
+func (l *loader) rating(f observedFile) (floods []ObservedFlood, err error) {
+	isNoPair := func(pair []float64) bool { return len(pair) != 2 }
+	if f.Size != nil || f.Points != "" || f.Column != "" || isNoPair(f.Point) || len(f.Rating) == 0 || slices.ContainsFunc(f.Rating, isNoPair) {
+		return nil, fmt.Errorf("a gauge has point = [x, y] and rating = [[%s, level], …], in place of size, points and column", l.SizeName())
+	}
+	at, err := l.pointAt(point{f.Point[0], f.Point[1]})
+	if err != nil {
+		return nil, err
+	}
+	for _, pair := range f.Rating {
+		f.Size, at.Name, at.Observed = &pair[0], fmt.Sprintf("%.6g %s", pair[0], l.Flow.Name), pair[1]
+		event, err := l.observedEvent(f)
+		if err = cmp.Or(err, checkBounds(bound{"a rating's level", pair[1], l.Height.about(waterLevel.least), l.Height.about(waterLevel.most)})); err != nil {
+			return nil, err
+		}
+		floods = append(floods, ObservedFlood{event, []Point{at}})
+	}
+	return floods, nil
+}
+
+func (l *loader) observedEvent(f observedFile) (event sim.Event, err error) {
+	draws := &l.baseline.Site.Draws
+	event = sim.Event{Roughness: draws.Roughness.Mode, Length: draws.Length.Mode, Shift: draws.Shift.Mode, Infiltration: draws.Infiltration.Mode}
+	if f.Size == nil {
+		return event, fmt.Errorf("give its size, which is its peak %s in %s", l.SizeName(), l.Flow.Name)
+	}
+	if event.Size, err = l.SizeOf(*f.Size); err != nil {
+		return event, err
 	}
 	for _, companion := range []struct {
 		origin Origin
 		peak   *float64
 	}{{Sea, f.Sea}, {Rain, f.Rain}} {
 		if companion.peak != nil {
-			err = cmp.Or(err, l.SetCompanion(&flood.Event, &l.baseline, companion.origin, *companion.peak))
+			err = cmp.Or(err, l.SetCompanion(&event, &l.baseline, companion.origin, *companion.peak))
 		} else if slices.Index(l.Origins, companion.origin) > 0 {
 			err = cmp.Or(err, fmt.Errorf("each year draws the %[1]s too, so give the peak that it had as the key %[1]s", companion.origin))
 		}
 	}
-	if err = cmp.Or(err, l.Breach(&flood.Event, &l.baseline, f.Breaches)); err != nil {
-		return flood, err
-	}
-	flood.Points, err = l.readHeights("points", f.Points, f.Column, "observed")
-	return flood, err
+	return event, cmp.Or(err, l.Breach(&event, &l.baseline, f.Breaches))
 }
 
 func (l *loader) refuseEvidenceOfMaps() error {

@@ -33,6 +33,9 @@ type File struct {
 
 		Tiles  []tileFile `toml:"tiles"`
 		Survey string     `toml:"survey"`
+
+		Datum     string `toml:"datum"`
+		Unchecked bool   `toml:"unchecked"`
 	} `toml:"terrain"`
 
 	Buildings struct {
@@ -44,6 +47,9 @@ type File struct {
 		HeightUnit string            `toml:"height_unit"`
 		Curves     string            `toml:"curves"`
 		Occupancy  string            `toml:"occupancy"`
+
+		Datum             string `toml:"datum"`
+		ContentsPercentOf string `toml:"contents_percent_of"`
 	} `toml:"buildings"`
 
 	Flows struct {
@@ -128,6 +134,7 @@ type seaFile struct {
 	stretch
 	Below  *float64    `toml:"below"`
 	Level  any         `toml:"level"`
+	Datum  string      `toml:"datum"`
 	CutOff string      `toml:"cut_off"`
 	Tide   string      `toml:"tide"`
 	Maxima *maximaFile `toml:"maxima"`
@@ -159,6 +166,8 @@ type scenarioFile struct {
 	SeaRise     float64           `toml:"sea_rise"`
 	FlowFactor  any               `toml:"flow_factor"`
 
+	DamageBegins *float64 `toml:"damage_begins"`
+
 	Fragility map[string][][]float64 `toml:"fragility"`
 	Culverts  []culvertFile          `toml:"culvert"`
 }
@@ -176,7 +185,7 @@ func parseFile(text []byte) (*File, error) {
 	f := &File{Version: version, Uncertainty: true, Currency: "USD"}
 	f.Flows.Sizes = usualSizes
 	h := &f.Hydraulics
-	h.ManningN, h.Alpha, h.RampHours = 0.035, 0.7, 1
+	h.Alpha, h.RampHours = 0.7, 1
 
 	err := tomltext.Decode(text, f)
 	if f.Version != version {

@@ -68,6 +68,44 @@ func (l *loader) checkDatum(file string, stated crs.Heights) error {
 	return nil
 }
 
+// datums compares the datum of the ground with that of any water levels. Files seldom name theirs, and a tide gauge's often lies a metre from the land's.
+func (l *loader) datums() error {
+	f := l.file
+	type statement struct{ table, datum string }
+	ground, water := statement{"terrain", f.Terrain.Datum}, statement{}
+	if f.terrainName() == "" {
+		ground.table = "buildings"
+	}
+	ground.datum = cmp.Or(ground.datum, f.Buildings.Datum)
+	all := []statement{{"terrain", f.Terrain.Datum}, {"buildings", f.Buildings.Datum}}
+	if f.Sea != nil {
+		water = statement{"sea", f.Sea.Datum}
+	} else if f.Maps != nil && l.holdsLevels() {
+		water = statement{"maps", f.Maps.Datum}
+	}
+	named := cmp.Or(l.datum.Datum, "NAVD88")
+	for _, s := range append(all, water) {
+		key := s.table + ".datum"
+		if err := l.checkDatum(key, crs.Heights{Source: key, Datum: cmp.Or(crs.HeightsIn(key, s.datum).Datum, s.datum)}); err != nil {
+			return err
+		}
+	}
+	switch {
+	case water.table == "" || ground.datum != "" && water.datum != "":
+		return nil
+	case f.Terrain.Unchecked:
+		l.Unchecked = append(l.Unchecked, UncheckedDatum)
+		return nil
+	}
+	for _, s := range []statement{ground, water} {
+		if s.datum == "" {
+			l.need(fmt.Sprintf("under [%s]: datum = %q", s.table, named), "Water levels and the ground must have one vertical datum, and a gauge's own often lies a metre off. "+
+				"Look up that of the %s, and name it, for example", s.table)
+		}
+	}
+	return nil
+}
+
 // checkNamedColumns refuses a name for a column that would not be read, or that says another unit or datum than it is read in.
 func (l *loader) checkNamedColumns(features *layer.Layer) error {
 	f := l.file.Buildings

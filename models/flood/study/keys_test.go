@@ -45,6 +45,7 @@ buildings.crs = "EPSG:2965"
 buildings.occtype = "SHOP"
 buildings.columns = { val_struct = "val_cont" }
 buildings.height_unit = "ft"
+buildings.contents_percent_of = "structure"
 buildings.curves = "other-curves.csv"
 buildings.occupancy = "other-occupancy.csv"
 flows.unit = "cfs"
@@ -69,6 +70,7 @@ hydraulics.duration_hours = 20
 maps.files = { 20 = "10.asc", 200 = "100.asc" }
 maps.holds = "speed"
 maps.mounds = true
+maps.damage_begins = 3
 maps.unit = "ft"
 maps.crs = "EPSG:3395"
 inflow.edge = "north"

@@ -12,7 +12,7 @@ import (
 func (l *loader) checkCover(flood MappedFlood, moreFrequent []MappedFlood) error {
 	var baseline []MappedFlood
 	if l.baseline.Maps != nil {
-		baseline = l.baseline.Maps.Floods
+		baseline = l.baseline.Maps.Given()
 	}
 	if slices.ContainsFunc(baseline, func(f MappedFlood) bool { return f.File == flood.File }) {
 		return nil

@@ -49,7 +49,7 @@ func (l *loader) onMaps(c *columns) (err error) {
 			return err
 		}
 	}
-	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
+	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files, "[maps]", l.file.Maps.DamageBegins)
 	return err
 }
 
@@ -82,14 +82,22 @@ func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float
 	return slices.Clone(values[:len(l.Buildings)]), values[len(l.Buildings):], nil
 }
 
-func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
+// readMaps takes the key that lists the files, and the table that may say where their damage begins.
+func (l *loader) readMaps(key string, files map[string]string, table string, begins *float64) (*Maps, error) {
 	floods, err := floodsNamed(key, files)
 	if err != nil {
 		return nil, err
 	}
 	m := &Maps{Floods: floods, WetChance: make([]float64, l.Frame.Columns*l.Frame.Rows)}
+	if begins != nil {
+		if err := m.beginAt(*begins, len(l.Buildings)); err != nil {
+			return nil, err
+		}
+	}
+	floods = m.Given()
 	for i := range floods {
-		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], nearestYears(floods, i), m.WetChance) }); err != nil {
+		share := nearestYears(m.Floods, len(m.Floods)-len(floods)+i)
+		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], share, m.WetChance) }); err != nil {
 			return nil, err
 		}
 		if err := l.checkCover(floods[i], floods[:i]); err != nil {
@@ -107,6 +115,9 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 		}
 	} else if sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
 		return nil, fmt.Errorf("%s: no map has any water; check maps.holds and the maps' marker for missing data", key)
+	}
+	if begins == nil {
+		l.needBeginning(table, floods[0])
 	}
 	return m, nil
 }

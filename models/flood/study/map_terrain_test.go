@@ -19,7 +19,7 @@ func TestFloorsDoNotRiseInTheUnitOfTheMaps(t *testing.T) {
 	inFeet := func() brook.Site { return brook.Mapped("depth").Replace("study.toml", "unit = 'm'", "unit = 'ft'") }
 	for name, site := range map[string]brook.Site{
 		"with a terrain": inFeet(),
-		"without one":    inFeet().Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"\n", ""),
+		"without one":    inFeet().Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"\nunchecked = true\n", ""),
 	} {
 		s := load(t, site.Append("study.toml", "[[scenario]]\nname = 'stilts'\nraise_floors = 1\n"))
 		if rise := s.Scenarios[1].Portfolio.Buildings[0].Floor - s.Scenarios[0].Portfolio.Buildings[0].Floor; math.Abs(rise-1) > 1e-9 {

@@ -30,6 +30,9 @@ type mapsFile struct {
 	Unit   string            `toml:"unit"`
 	CRS    string            `toml:"crs"`
 	Mounds bool              `toml:"mounds"`
+	Datum  string            `toml:"datum"`
+
+	DamageBegins *float64 `toml:"damage_begins"`
 }
 
 // Maps is a scenario's floods, as another model has mapped them.
@@ -39,9 +42,17 @@ type Maps struct {
 	WetChance []float64
 }
 
+// Given returns the floods that have a file.
+func (m *Maps) Given() []MappedFlood {
+	if m.Floods[0].File == "" {
+		return m.Floods[1:]
+	}
+	return m.Floods
+}
+
 // MappedFlood is one map, as the buildings meet it.
 type MappedFlood struct {
-	File   string
+	File   string // empty for the dry flood at which damage begins
 	Period float64
 	Depths []float64 // in metres above each building's ground, or 0
 	Cells  []float32 // the same for each cell of the study's frame; nil for levels without a terrain
@@ -147,24 +158,31 @@ func (l *loader) replaceMaps(f scenarioFile, s *Scenario) (err error) {
 		return errors.New("it has maps, but the study has no [maps]")
 	case s.Maps != nil && (f.Terrain != "" || f.Levees != nil || f.Culverts != nil || f.FlowFactor != nil):
 		return errors.New("terrain, levee, culvert and flow_factor need the solver; give the scenario maps of its own instead")
+	case f.Maps == nil && f.DamageBegins != nil:
+		return errors.New("damage_begins goes with maps of the scenario's own")
 	case f.Maps == nil:
 		return nil
 	}
-	if s.Maps, err = l.readMaps("maps", f.Maps); err != nil {
+	if s.Maps, err = l.readMaps("maps", f.Maps, fmt.Sprintf("the scenario %q", f.Name), f.DamageBegins); err != nil {
 		return err
 	}
 	s.Changes = append(s.Changes, fmt.Sprintf("%d flood maps of its own", len(f.Maps)))
-	return checkSameSpan(l.baseline.Maps.Floods, s.Maps.Floods)
+	return checkSameEnd(l.baseline.Maps.Floods, s.Maps.Floods)
 }
 
-// checkSameSpan refuses a scenario that would seem to save what its maps only leave out. It may give the baseline's own maps other periods.
-func checkSameSpan(baseline, own []MappedFlood) error {
-	const remedy = "; give a map for that period, even if it is dry"
-	switch first, last := baseline[0], baseline[len(baseline)-1]; {
-	case own[0].Period > first.Period && own[0].File != first.File && own[0].Wet() > 0:
-		return fmt.Errorf("its maps start at %v years, so it would seem to save all that the baseline loses from %v years on"+remedy, own[0].Period, first.Period)
-	case own[len(own)-1].Period < last.Period && own[len(own)-1].File != last.File:
-		return fmt.Errorf("its maps end at %v years, so it would seem to be spared the baseline's flood of %v years"+remedy, own[len(own)-1].Period, last.Period)
+// checkSameEnd refuses a scenario that would seem to save what its maps only leave out. It may give the baseline's own maps other periods.
+func checkSameEnd(baseline, own []MappedFlood) error {
+	if last, ownLast := baseline[len(baseline)-1], own[len(own)-1]; ownLast.Period < last.Period && ownLast.File != last.File {
+		return fmt.Errorf("its maps end at %v years, so it would seem to be spared the baseline's flood of %v years; give a map for that period, even if it is dry", ownLast.Period, last.Period)
 	}
 	return nil
+}
+
+// beginAt puts a dry flood before the first map, at the period at which damage begins.
+func (m *Maps) beginAt(period float64, buildings int) error {
+	first := m.Floods[0].Period
+	if period < first {
+		m.Floods = slices.Insert(m.Floods, 0, MappedFlood{Period: period, Depths: make([]float64, buildings)})
+	}
+	return checkBounds(bound{"damage_begins", period, 1, first})
 }

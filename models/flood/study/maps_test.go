@@ -19,7 +19,7 @@ func TestMapsOfDepthsAndOfLevelsAgree(t *testing.T) {
 	const want = "[0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.20 0.00 0.40 0.20 0.60] [0.20 0.60 0.40 0.80 0.60 1.00 0.80 1.20 1.00 1.40 1.20 1.60] 0 0.0316 0.1"
 	for name, site := range map[string]brook.Site{
 		"depths":                  brook.Mapped("depth"),
-		"levels over the grounds": brook.Mapped("level").Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"", ""),
+		"levels over the grounds": brook.Mapped("level").Replace("study.toml", "file = \"terrain.asc\"\nunit = \"m\"", ""),
 		"levels over the terrain": brook.Mapped("level").Replace("buildings.csv", "ground_m", "unread"),
 	} {
 		m := load(t, site).Scenarios[0].Maps
@@ -45,7 +45,7 @@ func TestRefusalsOfMaps(t *testing.T) {
 		`building "100" at (900000, 650) is far`: brook.Mapped("depth").Replace("buildings.csv", "100,350", "100,900000"),
 		"give the scenario maps of its own":      brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nflow_factor = 2"),
 		"culvert and flow_factor need":           brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nculvert = [{ ends = [[150, 650], [350, 650]], diameter = 1 }]"),
-		"its maps start at 50 years":             brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {50 = 'a', 100 = '100.asc'}").Append("a", brook.Mapped("depth")["10.asc"]),
+		`under the scenario "x": damage_begins`:  brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {50 = 'a', 100 = '100.asc'}").Append("a", brook.Mapped("depth")["10.asc"]),
 		"its maps end at 50 years":               brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = '10.asc', 50 = 'a'}").Append("a", brook.Mapped("depth")["10.asc"]),
 		"the study has no [maps]":                brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = 'a'}"),
 	})
@@ -117,8 +117,8 @@ func anywhere(code int, x, y float64, buildings string, types ...string) brook.S
 	}
 	return brook.Site{"a.asc": flat, "b.asc": flat, "curves.csv": curves, "study.toml": fmt.Sprintf(`seed = 1
 years = 2
-buildings = { file = '%s', height_unit = "ft", curves = "curves.csv" }
-maps = { holds = "depth", unit = "m", crs = "EPSG:%d", files = { 10 = "a.asc", 100 = "b.asc" } }`, buildings, code)}
+buildings = { file = '%s', height_unit = "ft", curves = "curves.csv", contents_percent_of = "contents" }
+maps = { holds = "depth", damage_begins = 10, unit = "m", crs = "EPSG:%d", files = { 10 = "a.asc", 100 = "b.asc" } }`, buildings, code)}
 }
 
 func TestDenversInventoryAsItComes(t *testing.T) {
@@ -182,7 +182,7 @@ func TestTheLineForAnotherProjectionWorks(t *testing.T) {
 
 func TestZerosInAMapOfLevelsFloodNoPolder(t *testing.T) {
 	polder := func(ground string, level func(column, row int) float64) brook.Site {
-		site := brook.Mapped("level").Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"", "")
+		site := brook.Mapped("level").Replace("study.toml", "file = \"terrain.asc\"\nunit = \"m\"", "")
 		site["10.asc"], site["100.asc"] = asciiGrid(4, level), asciiGrid(4, level)
 		site["buildings.csv"] = "id,x,y,ground_m,occtype,found_ht,val_struct,val_cont\n1,42,42," + ground + ",HOME,0,1000,0\n"
 		return site
@@ -211,7 +211,7 @@ func TestAnUndeclaredMarkerFloodsNoDryLand(t *testing.T) {
 			return float64(90 + column + row)
 		}
 		site["study.toml"] = "seed = 1\nyears = 10\nbuildings = { file = 'buildings.csv', height_unit = 'm', curves = 'curves.csv' }\n" +
-			"maps = { holds = 'depth', unit = '" + unit + "', files = { 10 = '10.asc', 100 = '100.asc' } }"
+			"maps = { holds = 'depth', damage_begins = 10, unit = '" + unit + "', files = { 10 = '10.asc', 100 = '100.asc' } }"
 		site["10.asc"], site["100.asc"] = asciiGrid(4, depth), asciiGrid(4, depth)
 		site["buildings.csv"] = "id,x,y,occtype,found_ht,val_struct,val_cont\n1,62,42,HOME,0,1000,0\n"
 		return site

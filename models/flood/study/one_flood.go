@@ -46,7 +46,8 @@ type Point struct {
 	Cell     int
 	Observed float64 // a level in the study's unit of heights, or NaN
 
-	at walls.Point
+	at      walls.Point
+	feature string // of the land, if a survey says
 }
 
 // ReadPoints reads a table of places. Their observed levels are in the named column,
@@ -80,18 +81,23 @@ func (l *loader) readPointsOf(key, path, observed, stem string) ([]Point, string
 	if c.err != nil {
 		return nil, "", c.err
 	}
-	points := make([]Point, t.Len())
+	points, features := make([]Point, t.Len()), c.optionalTexts("feature")
 	for i := range points {
-		column, row, inside := s.Frame.Locate(at.xs[i], at.ys[i])
-		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i], s.onGrid(point{at.xs[i], at.ys[i]})}
-		if !inside || l.baseline.Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
-			return nil, "", t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
+		if points[i], err = l.pointAt(point{at.xs[i], at.ys[i]}); err != nil {
+			return nil, "", t.Errorf(i, "%w", err)
 		}
-		if names[i] == "" {
-			points[i].Name = t.Place(i)
-		}
+		points[i].Name, points[i].Observed, points[i].feature = cmp.Or(names[i], t.Place(i)), levels[i], features[i]
 	}
-	return points, observed, nil
+	return points, observed, c.err
+}
+
+func (l *loader) pointAt(place point) (Point, error) {
+	column, row, inside := l.Frame.Locate(place.x, place.y)
+	p := Point{Cell: row*l.Frame.Columns + column, at: l.onGrid(place)}
+	if !inside || l.baseline.Site.River.Terrain.Bed[p.Cell] >= hydro.Wall {
+		return p, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
+	}
+	return p, nil
 }
 
 // SizeOf returns a flood's size, given in the study's unit, in metres or cubic metres a second.

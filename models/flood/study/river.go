@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -114,7 +115,11 @@ func (l *loader) subgrid(river *hydro.River) error {
 
 // roughness reads a grid of Manning's n. Where it has no data, manning_n holds.
 func (l *loader) roughness(river *hydro.River) error {
+	isStated := l.file.Hydraulics.ManningN != nil
 	if l.file.Hydraulics.Roughness == "" {
+		if !isStated {
+			l.needRoughness()
+		}
 		return nil
 	}
 	return l.onFrame("hydraulics.roughness", l.file.Hydraulics.Roughness, func(r *grid.Raster) error {
@@ -122,13 +127,19 @@ func (l *loader) roughness(river *hydro.River) error {
 		if err != nil {
 			return err
 		}
+		hasGaps := false
 		for cell, n := range g.Values {
 			if g.Values[cell] = orElse(n, river.Settings.Manning); river.Terrain.Bed[cell] >= hydro.Wall {
 				g.Values[cell] = river.Settings.Manning
+			} else if math.IsNaN(n) {
+				hasGaps = true
 			} else if float32(n) < smoothest || n > roughest {
 				return fmt.Errorf("%v at %s is no Manning's n, which lies between %v and %v; a grid of land cover must be turned into roughness first",
 					n, l.Place(cell), smoothest, roughest)
 			}
+		}
+		if hasGaps && !isStated {
+			l.needRoughness()
 		}
 		river.Settings.Roughness = g.Values
 		return nil

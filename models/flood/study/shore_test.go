@@ -38,7 +38,7 @@ func shoreStudy(height func(column, row int) float64) brook.Site {
 		"buildings.csv": "id,x,y,occtype,found_ht,val_struct,val_cont\n1,925,925,HOME,0,1000,0\n",
 		"study.toml": `seed = 1
 years = 1000
-terrain = { file = "terrain.asc", unit = "m" }
+terrain = { file = "terrain.asc", unit = "m", unchecked = true }
 buildings = { file = "buildings.csv", height_unit = "m", curves = "curves.csv" }
 hydraulics = { series = "series.csv" }
 [sea]

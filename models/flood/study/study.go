@@ -79,8 +79,10 @@ type Study struct {
 	PeakNotes           []string // what became of the peaks that the USGS flagged
 	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
 	Surveyed            []Point
-	Observed            []ObservedFlood
+	Observed            []Observation
 	Unread              []Unread
+	MayBeUnchecked      bool     // by the study file
+	Unchecked           []string // what is so, such as UncheckedHeights
 	Sources             []Source // the study file first
 }
 
@@ -113,7 +115,9 @@ type loader struct {
 	series    *columns  // nil without hydraulics.series
 	hours     []float64 // of its rows
 	baseline  Scenario
-	built     *walls.Layout // the levees of the scenario that is being read, if it has any
+	missing   []missingFact
+	bases     map[string]basis // of the curves of contents
+	built     *walls.Layout    // the levees of the scenario that is being read, if it has any
 }
 
 // Load reads the study file at path. If adjust is not nil, it may change the
@@ -138,9 +142,9 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
+			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios}
 	})
 }
 
@@ -159,7 +163,7 @@ func loadSteps(name string, locate func(string) string, adjust func(*File), step
 	}
 	file.Name = cmp.Or(file.Name, withExtension(name, ""))
 	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
-	for _, step := range steps(l) {
+	for _, step := range append(steps(l), l.refuseMissingFacts) {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

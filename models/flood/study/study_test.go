@@ -108,12 +108,12 @@ func TestSavingFilesDifferentlyChangesNoInput(t *testing.T) {
 			return "Tabelle 1;;\n" + strings.NewReplacer(",", ";", ".", ",").Replace(strings.ToLower(text)) + ";;;\n"
 		},
 	} {
-		site := brook.New()
+		site := brook.New().Replace("study.toml", "[hydraulics]", "[hydraulics]\nmanning_n = 0.035")
 		for file, text := range site {
 			site[file] = resave(file, text)
 		}
-		if !bytes.Equal(inputs(load(t, site)), want) {
-			t.Errorf("%s changed the kernel's inputs", name)
+		if s, err := Load(site.WriteAsItIs(t), nil); err != nil || !bytes.Equal(inputs(s), want) {
+			t.Errorf("%s changed the kernel's inputs: %v", name, err)
 		}
 	}
 }

@@ -25,7 +25,8 @@ const width, buildings = 30_000, 100_000
 const study = `name = "A made-up river"
 seed = 1
 years = 100_000
-terrain = { file = "terrain.tif", unit = "m" }
+terrain = { file = "terrain.tif", unit = "m", unchecked = true }
+hydraulics = { manning_n = 0.035 }
 buildings = { file = "buildings.csv", height_unit = "m", curves = "curves.csv", occupancy = "occupancy.csv" }
 flows = { unit = "m3/s", log_mean = 2.6, log_sd = 0.24, log_skew = -0.3 }
 inflow = { edge = "west", from = 14_900, to = 15_100 }

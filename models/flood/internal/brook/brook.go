@@ -3,9 +3,11 @@ package brook
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -62,11 +64,13 @@ years = 2000
 [terrain]
 file = "terrain.asc"
 unit = %[1]q
+unchecked = true
 [buildings]
 file = "buildings.csv"
 height_unit = %[1]q
 curves = "curves.csv"
 occupancy = "occupancy.csv"
+contents_percent_of = "contents"
 [flows]
 unit = %[2]q
 log_mean = %[3]v
@@ -100,7 +104,7 @@ func Mapped(holds string) Site {
 		}
 	}
 	settings, _, _ := strings.Cut(s["study.toml"], "[flows]")
-	s["study.toml"] = settings + fmt.Sprintf("[maps]\nholds = %q\nunit = 'm'\nfiles = { 10 = '10.asc', 100 = '100.asc' }\n", holds)
+	s["study.toml"] = settings + fmt.Sprintf("[maps]\nholds = %q\nunit = 'm'\ndamage_begins = 10\nfiles = { 10 = '10.asc', 100 = '100.asc' }\n", holds)
 	return s
 }
 
@@ -119,8 +123,29 @@ func (s Site) Append(file, text string) Site {
 	return s
 }
 
-// Write saves the files in a new folder, and returns the study file's path.
+// Write is WriteAsItIs, but gives a roughness of 0.035 to a study that needs one and has none. Most tests do not care which it has.
 func (s Site) Write(t testing.TB) string {
+	t.Helper()
+	const roughness = "manning_n = 0.035"
+	text := s["study.toml"]
+	switch {
+	case strings.Contains(text, "manning_n"), !solverTable.MatchString(text), strings.Contains(text, "[maps]"):
+	case strings.Contains(text, "[hydraulics]"):
+		text = strings.Replace(text, "[hydraulics]", "[hydraulics]\n"+roughness, 1)
+	case strings.Contains(text, "hydraulics = {"):
+		text = strings.Replace(text, "hydraulics = {", "hydraulics = { "+roughness+",", 1)
+	default:
+		text = "hydraulics." + roughness + "\n" + text
+	}
+	rough := maps.Clone(s)
+	rough["study.toml"] = text
+	return rough.WriteAsItIs(t)
+}
+
+var solverTable = regexp.MustCompile(`(?m)^\[?(inflow|sea|rain)\b`)
+
+// WriteAsItIs saves the files in a new folder, and returns the study file's path.
+func (s Site) WriteAsItIs(t testing.TB) string {
 	t.Helper()
 	dir := t.TempDir()
 	for name, text := range s {
