@@ -130,7 +130,10 @@ func (b *Bucket) put(ctx context.Context, key string, data []byte) error {
 	defer stop()
 	// The server checks the MD5, so it cannot acknowledge other bytes.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
-	_, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	stored, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	if err == nil && stored.ETag == "" {
+		err = fmt.Errorf("%w: a write was answered with a body, or without an ETag", errNotTheBucket)
+	}
 	return b.explain(err)
 }
 

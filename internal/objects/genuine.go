@@ -38,9 +38,10 @@ func checkShape(request *http.Request, response *http.Response) error {
 	case request.Method == http.MethodDelete && response.StatusCode != http.StatusNoContent:
 		return fmt.Errorf("%w: a deletion was answered with status %d", errNotTheBucket, response.StatusCode)
 	case request.Method == http.MethodPut:
-		// A page from a file has an ETag too, but S3 sends no body.
-		if _, err := io.ReadFull(response.Body, make([]byte, 1)); !errors.Is(err, io.EOF) || response.Header.Get("ETag") == "" {
-			return fmt.Errorf("%w: a write was answered with a body, or without an ETag", errNotTheBucket)
+		// A page from a file has an ETag too, but S3 sends no body. [Bucket.put] refuses an answer without the ETag.
+		// An error from here would have the client send the object again, while this try may still be reading it.
+		if _, err := io.ReadFull(response.Body, make([]byte, 1)); !errors.Is(err, io.EOF) {
+			response.Header.Del("ETag")
 		}
 	case request.URL.Query().Has("list-type") && rootOf(response) != "ListBucketResult":
 		return fmt.Errorf("%w: a listing was answered with another document", errNotTheBucket)
