@@ -25,3 +25,17 @@ func TestACallStaysAwayAsLongAsABusyPoolAsksAndLongerEachTime(t *testing.T) {
 		}
 	})
 }
+
+func TestSilenceIsPutDownToACrowdOnlyWhileSomethingShowsOne(t *testing.T) {
+	var e effort
+	isExcused := func(othersServed bool) bool { return e.excusingSilence(outcome{err: errSilent}, othersServed).busy }
+	if isExcused(false) || !isExcused(true) || isExcused(false) {
+		t.Error("with no word of a crowd, only the answers to other calls may excuse it")
+	}
+	e.excusingSilence(outcome{busy: true, stayAway: time.Second}, false)
+	for attempt := range excusesInACrowd + 1 {
+		if excused := isExcused(false); excused != (attempt < excusesInACrowd) {
+			t.Errorf("attempt %d is excused: %v", attempt, excused)
+		}
+	}
+}

@@ -8,7 +8,8 @@
 //	job, err = pool.Wait(ctx, job.ID, nil)
 //
 // Every call tries all gateways and rides out a fail-over, but gives up with
-// [ErrUnavailable] within five seconds. Only [Client.Wait] waits for ever.
+// [ErrUnavailable] within five seconds. If the pool works but is busy, a call comes
+// back as it is asked to, for up to five minutes. Only [Client.Wait] waits for ever.
 package client
 
 import (
@@ -43,6 +44,10 @@ type Client struct {
 	// clockAhead is for [Client.ClockAhead].
 	clockAhead atomic.Int64
 
+	// calls counts those that are under way. served is for [Client.wasServedSince].
+	calls  atomic.Int64
+	served atomic.Pointer[time.Time]
+
 	distance distance
 	scouted  atomic.Bool
 	receipts receipts
@@ -58,7 +63,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	gatewayPin, coordinatorPin := pki.Follow(pki.Pin(config.CAPin), config.movePin), pki.Follow(pki.Pin(config.CoordinatorPin), config.movePin)
-	transport := pki.NewTransport(gatewayPin.GatewayTLS(), nil)
+	transport := pki.NewTransport(pki.ComingBack(gatewayPin.GatewayTLS()), nil)
 	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin}
 	transport.DialContext = c.distance.measuring(transport.DialContext)
 	if config.CoordinatorPin != "" {

@@ -40,7 +40,10 @@ const RequestHeader = "Tidepool-Request"
 // OnceHeader is in the answers of a pool, to say that it heeds [RequestHeader].
 const OnceHeader = "Tidepool-Once"
 
-var errSilent = errors.New("no answer in time")
+var (
+	errSilent  = errors.New("no answer in time")
+	errCrowded = errors.New("it has more callers than it can take")
+)
 
 // A request is one call, which may take several attempts.
 type request struct {
@@ -186,13 +189,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	}
 	response, err := c.send(message)
 	if err != nil {
-		if wrapped, ok := errors.AsType[*url.Error](err); ok {
-			err = wrapped.Err
-		}
-		if refused, ok := errors.AsType[*pki.TunnelRefusal](err); ok && refused.RetryAfter > 0 {
-			return outcome{err: err, busy: true, stayAway: seconds(refused.RetryAfter)}
-		}
-		return outcome{err: err, uncertain: !way.CompareAndSwap(connecting, abandoned)}
+		return unanswered(err, !way.CompareAndSwap(connecting, abandoned))
 	}
 	defer response.Body.Close()
 	c.receipts.keep(lastChange, keptReceipt{text: response.Header.Get(ReceiptHeader)})
@@ -211,6 +208,21 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		err = json.Unmarshal(text, r.result)
 	}
 	return outcome{err: err, final: true}
+}
+
+// unanswered is for an attempt that got no answer of the API, though it may have been sent.
+func unanswered(err error, sent bool) outcome {
+	if wrapped, ok := errors.AsType[*url.Error](err); ok {
+		err = wrapped.Err
+	}
+	got := outcome{err: err, uncertain: sent}
+	if refused, ok := errors.AsType[*pki.TunnelRefusal](err); ok {
+		got.stayAway = seconds(refused.RetryAfter)
+	} else if pki.IsCrowded(err) {
+		got.err, got.stayAway = errCrowded, firstRest
+	}
+	got.busy = got.stayAway > 0
+	return got
 }
 
 // How far a request has come on its way.

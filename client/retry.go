@@ -35,6 +35,8 @@ const (
 	renewedPatience = 1400 * time.Millisecond
 	// maxRenewals is how often in a row a transfer may break off with nothing new.
 	maxRenewals = 3
+	// excusesInACrowd is how many attempts in a row may meet silence after a pool has said that it is busy.
+	excusesInACrowd = 3
 	// retryPause is short against a fail-over, and long against a round trip.
 	retryPause = 100 * time.Millisecond
 	// After each refusal in a row, a wait rests for a random time up to a limit that doubles from firstRest to lastRest.
@@ -47,6 +49,8 @@ func (c *Client) do(ctx context.Context, r request) error {
 	if r.method != http.MethodGet && !strings.HasPrefix(r.path, "/blobs/") { // a file is the same however often it is stored
 		r.id = cryptorand.Text()
 	}
+	c.calls.Add(1)
+	defer c.calls.Add(-1)
 	r.openedLate = new(atomic.Pointer[func(string)])
 	now := time.Now()
 	e := effort{request: r, distance: &c.distance, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
@@ -59,10 +63,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 		}
 		if got.final {
 			if got.err == nil {
-				c.permit.spend()
+				c.noteAnswer()
 			}
 			return e.settle(got.err)
 		}
+		got = e.excusingSilence(got, c.wasServedSince(started))
 		e.record(c.config.Gateways[gateway], got)
 		if got.busy {
 			c.leaveIfCrowded(gateway, got.err)
@@ -97,6 +102,8 @@ type effort struct {
 	refusals int
 	// rest is the least time that it last stayed away from a busy pool.
 	rest time.Duration
+	// excuses is how many more silent attempts it puts down to the crowd that a busy pool has told of.
+	excuses int
 	// written is what the download had when renewals was last zero.
 	written  int64
 	renewals int
@@ -119,6 +126,31 @@ func (e *effort) left() time.Duration {
 
 func (e *effort) silence() time.Duration {
 	return min(quickSilence, max(e.left(), leastSilence))
+}
+
+// excusingSilence takes a silent attempt for a busy pool's if that has lately said so, or has served this client's other calls meanwhile.
+// In a crowd, an attempt can run out of time before it has its connection. To give up then could leave a change in doubt.
+func (e *effort) excusingSilence(got outcome, othersServed bool) outcome {
+	switch {
+	case got.stayAway > 0:
+		e.excuses = excusesInACrowd
+	case errors.Is(got.err, errSilent) && !e.bulk && (othersServed || e.excuses > 0):
+		e.excuses, got.busy, got.stayAway = e.excuses-1, true, firstRest
+	}
+	return got
+}
+
+func (c *Client) noteAnswer() {
+	c.permit.spend()
+	if c.calls.Load() > openingAtOnce {
+		c.served.Store(new(time.Now()))
+	}
+}
+
+// wasServedSince reports whether the leader has answered a call while the client had more of them than it opens connections at once.
+func (c *Client) wasServedSince(since time.Time) bool {
+	served := c.served.Load()
+	return served != nil && served.After(since)
 }
 
 func (e *effort) record(gateway string, got outcome) {

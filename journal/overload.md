@@ -27,7 +27,17 @@ A client that hears nothing for 2 s hangs up and sends again, which costs the le
 
 The budget is 50 reports of one job a second. A set counts as more, by its size. A poll used to build its view twice, and now does so once. New clients also leave out the list of a set's jobs until it ends. The cost is that progress bars move seldom in a crowd, at worst every 30 s.
 
-Each open request also had two timers that fired five times a second, one in the gateway and one in the leader. The gateway's requests now share one, and the leader's fire together.
+Each open request also had two timers that fired five times a second, one in the gateway and one in the leader. The gateway's requests now share one, and the leader's are woken by a revocation.
+
+## A burst of commands
+
+The first guess was that a burst of submissions fails at the leader. It failed before it got there, in three places.
+
+- **In the gateway's handshakes.** They queued for up to 5 s, and a command waits for 2 s, so the gateway worked for callers who had gone. Analysts' handshakes now get a quarter of its processor. Beyond that it answers the first message with a TLS alert, which costs no cryptography. Only a client that has asked for this gets it, since one of 0.7.0 would try again at once.
+- **In the gateway's connections to the leader.** It opens four at a time, and the queue for that had no bound. It now refuses beyond 128, or 256 for an address that has few.
+- **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
+
+A gateway cannot see into a tunnel, so it is fair between addresses, and not between analysts. Behind a reverse proxy, a flood delays everybody.
 
 ## Chores
 

@@ -62,8 +62,7 @@ type Coordinator struct {
 	removing sync.Mutex
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
-	// revoked is a copy of the ledger's names of revoked gateways and keepers.
-	revoked atomic.Value
+	revoked atomic.Pointer[revokedNames]
 	// mu guards the core. No socket is waited for under it, and the disk only for what the ledger keeps in the store.
 	mu       timedLock
 	core     *Core
@@ -74,6 +73,7 @@ type Coordinator struct {
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{links: newLinkHealth(), logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
+	c.revoked.Store(&revokedNames{outdated: make(chan struct{})})
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()

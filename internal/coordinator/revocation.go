@@ -20,18 +20,25 @@ const RevokedPath = "/revoked/1"
 // confirmPatience is longer than a leader lasts that does not answer.
 const confirmPatience = 3 * time.Second
 
-// GatewayRevoked reports whether an operator has shut a gateway or keeper out, as far as this coordinator knows.
-// It takes no lock, since every open connection asks several times a second.
-func (c *Coordinator) GatewayRevoked(name string) bool {
-	revoked, _ := c.revoked.Load().([]string)
-	return slices.Contains(revoked, name)
+// revokedNames is a copy of the ledger's names of revoked gateways and keepers. outdated is closed when it is replaced.
+type revokedNames struct {
+	names    []string
+	outdated chan struct{}
 }
+
+// GatewayRevoked reports whether an operator has shut a gateway or keeper out, as far as this coordinator knows.
+// It takes no lock, since every request asks.
+func (c *Coordinator) GatewayRevoked(name string) bool {
+	return slices.Contains(c.revoked.Load().names, name)
+}
+
+// RevocationsChanged returns a channel that is closed when [Coordinator.GatewayRevoked] may next answer otherwise. Get it before asking that.
+func (c *Coordinator) RevocationsChanged() <-chan struct{} { return c.revoked.Load().outdated }
 
 // publishRevoked ends each step that may have changed the ledger.
 func (c *Coordinator) publishRevoked() {
-	published, _ := c.revoked.Load().([]string)
-	if revoked := c.core.ledger.Pool().RevokedGateways; !slices.Equal(revoked, published) {
-		c.revoked.Store(slices.Clone(revoked))
+	if revoked := c.core.ledger.Pool().RevokedGateways; !slices.Equal(revoked, c.revoked.Load().names) {
+		close(c.revoked.Swap(&revokedNames{slices.Clone(revoked), make(chan struct{})}).outdated)
 	}
 }
 

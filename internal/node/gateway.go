@@ -39,8 +39,9 @@ func (s *server) startGateway() error {
 		return err
 	}
 	s.registry.MustRegister(g.Collector())
+	s.isLed = func() bool { _, ok := g.Leader(); return ok }
 	s.checks = append(s.checks, func() error {
-		if _, ok := g.Leader(); !ok {
+		if !s.isLed() {
 			return errors.New("the gateway has no link to a leading coordinator")
 		}
 		return nil

@@ -3,10 +3,13 @@ package node
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // longestQueue is well within a client's patience, so that no handshake is computed for one that has given up.
@@ -25,12 +28,27 @@ type handshakeQueue struct {
 	turns chan struct{}
 }
 
-// listenTLS is [tls.NewListener] with such a queue.
-func listenTLS(inner net.Listener, config *tls.Config) net.Listener {
+// listenTLS is [tls.NewListener] with such a queue. Analysts who are beyond the budget are told to
+// come back, but only while the pool is led, since they must otherwise soon learn that it is not.
+func listenTLS(inner net.Listener, config *tls.Config, budget *handshakeBudget, isLed func() bool) net.Listener {
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := hello.Conn.(*queuedConn).awaitTurn(); err != nil || config.GetConfigForClient == nil {
-			return nil, err
+		conn, comesBack := hello.Conn.(*queuedConn), pki.ComesBack(hello)
+		turnAway := func() bool { return comesBack && !budget.allows(conn.RemoteAddr()) && isLed() }
+		if !turnAway() {
+			if err := conn.awaitTurn(); err != nil {
+				return nil, err
+			}
+		}
+		if comesBack && (!conn.hasTurn.Load() || turnAway()) { // those ahead of it may have spent the budget
+			_, _ = io.WriteString(conn, pki.CrowdedAlert) // or it has gone
+			return nil, errCrowded
+		} else if comesBack {
+			began := time.Now()
+			conn.charge.Store(new(func() { budget.charge(conn.RemoteAddr(), time.Since(began)) }))
+		}
+		if config.GetConfigForClient == nil {
+			return nil, nil //nolint:nilnil // which keeps config
 		}
 		return config.GetConfigForClient(hello)
 	}
@@ -49,6 +67,8 @@ type queuedConn struct {
 	net.Conn
 	turns   chan struct{}
 	hasTurn atomic.Bool
+	// charge, if set, is called as the turn ends.
+	charge atomic.Pointer[func()]
 }
 
 func (c *queuedConn) awaitTurn() error {
@@ -63,6 +83,9 @@ func (c *queuedConn) awaitTurn() error {
 
 func (c *queuedConn) endTurn() {
 	if c.hasTurn.Swap(false) {
+		if charge := c.charge.Load(); charge != nil {
+			(*charge)()
+		}
 		<-c.turns
 	}
 }

@@ -34,7 +34,7 @@ func TestHandshakesTakeTurnsAndAStalledClientKeepsNone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener := listenTLS(inner, config)
+	listener := listenTLS(inner, config, nil, nil)
 	defer listener.Close()
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

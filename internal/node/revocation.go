@@ -13,13 +13,14 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-// revocationPoll is how long a revoked gateway or keeper may go on with what it has under way.
+// revocationPoll is how long a revoked keeper may go on with what it has under way.
 const revocationPoll = 200 * time.Millisecond
 
 // forKeepers lets in coordinators, and added keepers that the leader has not revoked.
 func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
 	coordinators := pki.Only(pki.Coordinator, next)
-	added := pki.Only(pki.Keeper, untilRefused(next, func(r *http.Request, name string) (int, error) {
+	poll := func(ctx context.Context, _ string) bool { return wait.For(ctx, revocationPoll) }
+	added := pki.Only(pki.Keeper, untilRefused(next, poll, func(r *http.Request, name string) (int, error) {
 		if c.GatewayRevoked(name) {
 			return http.StatusForbidden, errors.New("keeper " + name + " is revoked")
 		}
@@ -47,7 +48,18 @@ func servesKeeper(status replica.Status, method string) error {
 
 // forGateways lets in those that are not revoked. Only a serving leader gives them anything, so its own ledger decides.
 func forGateways(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	return pki.Only(pki.Gateway, untilRefused(next, func(_ *http.Request, name string) (int, error) {
+	// Each waiting client is a request, so these do not poll.
+	awaitNews := func(ctx context.Context, name string) bool {
+		changed := c.RevocationsChanged()
+		if !c.GatewayRevoked(name) {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err() == nil
+	}
+	return pki.Only(pki.Gateway, untilRefused(next, awaitNews, func(_ *http.Request, name string) (int, error) {
 		if c.GatewayRevoked(name) {
 			// To an analyst this is one more gateway that cannot help, and so a reason to try the next.
 			return http.StatusServiceUnavailable, errors.New("gateway " + name + " is revoked")
@@ -56,8 +68,8 @@ func forGateways(c *coordinator.Coordinator, next http.Handler) http.Handler {
 	}))
 }
 
-// untilRefused checks a node before each request, and again while that is under way, as a link or a download is.
-func untilRefused(next http.Handler, check func(r *http.Request, name string) (status int, refusal error)) http.Handler {
+// untilRefused checks a node before each request, and again after each pause while that is under way, as a link or a download is.
+func untilRefused(next http.Handler, pause func(ctx context.Context, name string) (goOn bool), check func(r *http.Request, name string) (status int, refusal error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := pki.PeerOf(r).Name
 		if status, err := check(r, name); err != nil {
@@ -70,7 +82,7 @@ func untilRefused(next http.Handler, check func(r *http.Request, name string) (s
 		defer end()
 		checking.Go(func() {
 			defer end()
-			for wait.For(ctx, wait.NextRound(revocationPoll)) {
+			for pause(ctx, name) {
 				if _, err := check(r.WithContext(ctx), name); err != nil && ctx.Err() == nil {
 					control := http.NewResponseController(w) // a read or a write heeds no context
 					_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now())

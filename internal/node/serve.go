@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"strings"
 	"time"
 
@@ -50,6 +51,8 @@ type server struct {
 	// Each check returns why the node is not ready, or nil. They are all added before any listener serves.
 	checks  []func() error
 	started chan struct{}
+	// isLed is set if the node has a gateway, and reports whether that hears a leader.
+	isLed func() bool
 }
 
 // Run serves the servers that config has, until ctx ends or one of them fails.
@@ -111,7 +114,7 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, web *http.Se
 		return fmt.Errorf("the %s cannot listen: %w", what, err)
 	}
 	if tlsConfig != nil {
-		listener = listenTLS(listener, tlsConfig)
+		listener = listenTLS(listener, tlsConfig, newHandshakeBudget(runtime.GOMAXPROCS(0)), func() bool { return s.isLed != nil && s.isLed() })
 	}
 	s.log.Info("listening", "as", what, "address", listener.Addr().String())
 	s.limit(web)
