@@ -13,7 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// ServeLink serves a gateway's link. The caller lets nobody else in.
+// ServeLink serves the link of the gateway with a name. The caller lets nobody else in.
 func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request, gateway string) {
 	w.Header().Set(wire.PaddingHeader, r.Header.Get(wire.PaddingHeader))
 	conn, err := socket.Accept(w, r)
