@@ -30,7 +30,7 @@ Only the last was built. The loader goes on past a missing fact with a stand-in,
 ## The choices within it
 
 - **A survey says which points are in the channel and on crests.** Finding that from the terrain would be another guess, and among hundreds of buildings' grounds some would pass by chance.
-- **The stated period is a dry map.** The kernel then needs no new rule, and the loss below the first map follows the same line as between any two.
+- **The stated period is a dry map.** The kernel then needs no new rule, and the loss below the first map follows the same line as between any two. With damage from 2.5 years, Muncie's two maps give $3.37 million, and its solved floods $3.38 million. So close a match is luck, since four fifths of the first rest on that line.
 - **A scenario's maps state their own period.** That replaced a rule which compared their first period with the baseline's.
 - **A `val_cont` of 0 means no contents**, whatever the curve is of. Three of Muncie's houses have that.
 - **Two keys name the datums**, so that the analyst looks up each. One key for both would be copied from the terrain.

@@ -1,4 +1,4 @@
-"""A steep valley of 100 m cells has two houses. Its average is 1,954 +- 278. Cells of a half, a quarter and an eighth of the size give 2,030, 3,036 and 3,761.
+"""A steep valley of 100 m cells has two houses. Its average is 1,954 +- 316. Cells of a half, a quarter and an eighth of the size give 2,030, 3,036 and 3,761.
 6 of 20 such random valleys pass their error on quartered cells.
 
 Promise: docs/flood-model.md, "The size of the cells": the error stands for far smaller cells, and "is usually on the high side".

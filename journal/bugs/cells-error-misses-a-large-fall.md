@@ -15,6 +15,6 @@ A tester, which was a model, found it. In 10 of 20 random polders behind a dune,
 
 Release 0.7.0 took the third rule, since the last is so wide that a plain dyke's saving of a quarter became "no clear difference". But one polder behind a dune of 1.9 m then stated 716, and moved by 747. An error that is too wide misleads less than one that is too narrow, so the last rule now holds.
 
-**Cost.** A fall of a tenth on halved cells counts as 23%, for 21%, and one of a quarter as 78%, for 58%. That dyke, which runs through half of its buildings, saves 28,000 with errors of 32,600, and so shows no clear difference.
+**Cost.** A fall of a tenth on halved cells counts as 23%, for 21%, and one of a quarter as 78%, for 58%. Muncie states 22%, for 19%. That dyke, which runs through half of its buildings, saves 28,000 with errors of 32,600, and so shows no clear difference.
 
 **Tests.** `TestTheErrorOfTheCellsTakesInALargeFallBehindADune` and `TestTheErrorOfTheCellsTakesInAFallByHalfBehindADune`.
