@@ -2,6 +2,21 @@
 
 **Problem.** A leader with more requests than it could take did not slow down, but stopped. Testers, who were models, showed it in four ways, and found two nodes that stayed at a job which they could not do.
 
+Each figure is of one run, with three coordinators on three cores and a gateway on one. The machine's host took up to half of those cores' time, so the costs are too high.
+
+| Load | 0.7.0 | Now |
+|---|---|---|
+| 40 clients wait for two sweeps of 500: accepted shards a second, before and during | 1,293 and 5 | 1,291 and 1,168 |
+| The same with 200 clients | | 1,291 and 1,245 |
+| The same with 40 clients of 0.7.0 | | 1,218 and 1,272 |
+| 60 clients wait for those, and 50 submissions come a second: the leader's descriptors | all 3,000 | 1,209 |
+| 4,000 submissions in a second, from ten programs: made; refused; in doubt | 873; 3,045; 82 | 4,000; 0; 0, in 27 s |
+| 4,000 commands submit within 20 s | 190; 3,809; 1 | 3,999; 1; 0, in 64 s |
+| The leader's links to the gateways fall to 50 kB a second: accepted shards a second, before and 30 s later | 1,184 and 104 | 1,938 and 2,513 |
+| 1,000 clients wait for one job: the coordinators' time for each, in a second | most are told that the pool is unavailable | 250 µs, where the aim is 50 |
+
+In the burst of commands, another analyst at the same address once waited 50 s. The bound on chores has only its test: no run with starved followers was made.
+
 ## Requests get a share of the lock
 
 Every request that waited went in between two turns of the stepper, and a turn ends after 100 ms. So forty reads of a sweep, of several milliseconds each, left the votes next to nothing. Now the requests' turn ends too: after 2 ms, or a third of what they had waited.
@@ -35,7 +50,7 @@ The first guess was that a burst of submissions fails at the leader. It failed b
 
 - **In the gateway's handshakes.** They queued for up to 5 s, and a command waits for 2 s, so the gateway worked for callers who had gone. Analysts' handshakes now get a quarter of its processor. Beyond that it answers the first message with a TLS alert, which costs no cryptography. Only a client that has asked for this gets it, since one of 0.7.0 would try again at once.
 - **In the gateway's connections to the leader.** It opens four at a time, and the queue for that had no bound. It now refuses beyond 128, or 256 for an address that has few.
-- **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
+- **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. With only the first two mended, 3,227 of 4,000 submissions from ten programs were still refused. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
 
 A gateway cannot see into a tunnel, so it is fair between addresses, and not between analysts. Behind a reverse proxy, a flood delays everybody.
 
