@@ -57,3 +57,7 @@ The second job took 297.1 s, a stretch of 3.02 at 2.34 runs a shard, and 53 s fr
 - **In the third it is the tail.** Of the 80 s over the limit, 37 are the tail, 18 are third votes, and about 15 are slots that wait for a lease. The last shard was a costly one that met a slow machine, a pause and a stall in turn. The seal then came 15 s after the last shard was accepted.
 - **Confirmations are put off.** Half of the shards have a first vote at 101 s, and a second only at 173 s. The last 1% waited 111 s for a confirmer, so whatever goes wrong with them goes wrong at the end.
 - The servers are not the limit of this job, though the leader's lock is held 60% of the time at 15,000 votes a second.
+
+## The overloaded day
+
+The question: with the [bounds against overload](overload.md), does the day that [used up 0.7.0's descriptors](bugs/leader-runs-out-of-descriptors.md) still stop the pool, and where does its time go? It has 40,000 real agents and 400 analysts, so it too needs a machine of 32 cores to itself.
