@@ -61,3 +61,16 @@ The second job took 297.1 s, a stretch of 3.02 at 2.34 runs a shard, and 53 s fr
 ## The overloaded day
 
 The question: with the [bounds against overload](overload.md), does the day that [used up 0.7.0's descriptors](bugs/leader-runs-out-of-descriptors.md) still stop the pool, and where does its time go? It has 40,000 real agents and 400 analysts, so it too needs a machine of 32 cores to itself.
+
+`tidelab bench day --agents 40000 --faster 1.5 --analysts 400 --stored 0 --shards 1000000 --real-time-rules` ran once, with those bounds and before any speed work. The machine's host took 11 to 46% of its time, and the day had ten times the maps of 0.7.0's run. So the two are not a fair pair.
+
+| | This run | 0.7.0's |
+|---|---|---|
+| The morning's votes a second | 1,255 | 2,160 |
+| The median wait for a vote's confirmation | 52 s | 48 s |
+| The fleet's busy share | 10% | not recorded |
+| The leader's descriptors | at most 4,439, which followed the number of open clients | 1,996 at 328 s, and all 20,000 at 493 s |
+| The leader's memory | 2.7 GiB | 2.2 GiB at 328 s |
+
+It ended at about 360 s, when the pool refused a job for lack of room on a disk of 32 GiB. That was before the night, in which 0.7.0 failed, so the question of descriptors is still open. All 734 jobs that had sealed equalled a local run.
+The bounds do not save the rate. This day is [far more than the leader can count](bugs/small-jobs-starve-the-votes.md), and the dispatcher has no gate that stops it from cutting more work meanwhile.

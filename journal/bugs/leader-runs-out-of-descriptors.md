@@ -18,6 +18,6 @@ No server or fleet process ended by itself. At 544 s the benchmark's own process
 - A tunnel kept its sockets, at the leader and at the gateway, until its request had ended. That took it past the gateway's limit.
 - Nothing bounded the calls to keepers across jobs, so slow followers made the leader open thousands of connections.
 
-**Fix.** That mutex is no longer held over a read of the ledger. A tunnel closes as soon as its client hangs up. Requests and chores have [stated bounds](../overload.md). The day above has not been run again.
+**Fix.** That mutex is no longer held over a read of the ledger. A tunnel closes as soon as its client hangs up. Requests and chores have [stated bounds](../overload.md). The day above [was run again](../where-the-time-goes.md#the-overloaded-day), but ended before its night.
 
 **Tests.** `TestAFloodIsRefusedInTimeAndHoldsUpNobodyElse` in `internal/api`, and `TestSlowKeepersAreGivenOnlySoManyChoresOfAllJobsAndEveryJobGetsItsTurn` in `internal/coordinator`.
