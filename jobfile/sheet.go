@@ -1,6 +1,7 @@
 package jobfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -67,7 +68,7 @@ func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error
 			return err
 		}
 		if err := s.readRow(row, columns, cells); err != nil {
-			return err
+			return cmp.Or(s.checkNotHeader(row, columns), err)
 		}
 		if err := use(cells); err != nil {
 			return fmt.Errorf("row %d: %w", s.Line(), err)
@@ -76,6 +77,17 @@ func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error
 			s.firstRow = row
 		}
 	}
+}
+
+// checkNotHeader is for a row that cannot be read. If a title has passed for the header, the real one is such a row, and must not be removed.
+func (s *sheet) checkNotHeader(row []string, columns []*column) error {
+	for _, column := range columns {
+		namesIt := func(cell string) bool { return headingKey(cell) == headingKey(column.heading) }
+		if s.firstRow == nil && slices.ContainsFunc(row, namesIt) {
+			return fmt.Errorf("row %d names the column %.40q, and so does a row above it: keep only one of them as the header", s.Line(), column.heading)
+		}
+	}
+	return nil
 }
 
 // readRow fills in cells with those that a model gets.
