@@ -1,9 +1,12 @@
 package jobfile_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +58,49 @@ func TestShardsThatSeedFromTheClockDiffer(t *testing.T) {
 		if draws := distinctDraws(t, spec); draws != want {
 			t.Errorf("50 shards drew %d different numbers, not %d", draws, want)
 		}
+	}
+}
+
+// compileGo builds a kernel that writes the number x, which some statements set.
+func compileGo(t *testing.T, imports, statements string, flags ...string) []byte {
+	t.Helper()
+	source := filepath.Join(t.TempDir(), "main.go")
+	text := fmt.Sprintf(`package main; import ("encoding/binary"; "os"; %s)
+		func main() { var x int64; %s; out, _ := os.Create("/out/x"); binary.Write(out, binary.LittleEndian, x) }`, imports, statements)
+	if err := os.WriteFile(source, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	build := exec.Command("go", slices.Concat([]string{"build", "-o", source + ".wasm"}, flags, []string{source})...)
+	build.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return readKernel(t, source+".wasm")
+}
+
+func TestAKernelInGoThatUsesTheTimeMustChooseItsClocks(t *testing.T) {
+	const seeded = `x = rand.NewSource(time.Now().Unix()).Int63()`
+	spec := specOf(compileGo(t, `"math/rand"; "time"`, seeded))
+	for name, kernel := range map[string][]byte{
+		"seconds":                spec.Kernel,
+		"stripped":               compileGo(t, `"time"`, `x = int64(time.Now().Nanosecond())`, "-ldflags=-s"),
+		"beside a log":           compileGo(t, `"log"; "time"`, `x = int64(time.Now().Nanosecond()); log.Print(x)`),
+		"through a function too": compileGo(t, `"log"; "time"`, `now := map[int]func() time.Time{0: time.Now}; x = now[0]().UnixNano(); log.Print(x)`),
+	} {
+		if _, err := jobfile.New(specOf(kernel)); !errors.Is(err, jobfile.ErrClocksNotChosen) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	spec.ShardClocks = new(true)
+	if draws := distinctDraws(t, spec); draws != 50 {
+		t.Errorf("50 shards drew %d different numbers", draws)
+	}
+}
+
+func TestAKernelInGoThatOnlyLogsKeepsItsHashes(t *testing.T) {
+	job, err := jobfile.New(specOf(compileGo(t, `"log"; "math/rand"`, `x = rand.Int63(); log.Print(x)`)))
+	if err != nil || job.Contract.Version() != 1 {
+		t.Errorf("%+v, %v", job, err)
 	}
 }
 

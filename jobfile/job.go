@@ -47,7 +47,8 @@ type Spec struct {
 	// Workdir starts each shard in a writable folder that shows its inputs, and ScratchBytes then bounds what it writes.
 	Workdir      bool
 	ScratchBytes uint64
-	// ShardClocks says whether each shard's clock starts at a second of its own. With nil, it does if the kernel asks the time.
+	// ShardClocks says whether each shard's clock starts at a second of its own. With nil, it does if the kernel asks the time,
+	// and such a kernel in Go is refused.
 	ShardClocks *bool
 	// Each input is either in memory, or a file or folder at a path, or an earlier result.
 	Inputs       map[string][]byte
@@ -133,8 +134,8 @@ func New(spec Spec) (*Job, error) {
 		Contract:     spec.Outline(),
 	}
 	job.Contract.Table = table
-	if spec.needsShardClocks() {
-		job.Contract.UseShardClocks()
+	if err := spec.chooseClocks(job.Contract); err != nil {
+		return nil, err
 	}
 	// The outline is checked first, since hashing and admission can take seconds.
 	describeInputs := func() error { return job.describeInputs(spec) }
@@ -186,12 +187,20 @@ func (s Spec) Outline() *contract.Contract {
 	return c
 }
 
-// needsShardClocks leaves other jobs their hashes, and their older agents. See journal/shard-clocks.md.
-func (s Spec) needsShardClocks() bool {
-	if s.ShardClocks != nil {
-		return *s.ShardClocks
+// ErrClocksNotChosen refuses a kernel in Go that may seed from the clock. Either default would harm some jobs.
+var ErrClocksNotChosen = errors.New("the kernel uses time.Now, so add shard_clocks = true to the job file, above its tables. " +
+	"If the time reaches no random number and no output, shard_clocks = false is right too, and keeps the hashes of earlier releases")
+
+// chooseClocks leaves other jobs their hashes, and their older agents. See journal/shard-clocks.md.
+func (s Spec) chooseClocks(c *contract.Contract) error {
+	isNeeded := s.ShardClocks == nil && sandbox.AsksTheTime(s.Kernel)
+	if isNeeded && sandbox.IsInGo(s.Kernel) {
+		return ErrClocksNotChosen
 	}
-	return sandbox.AsksTheTime(s.Kernel)
+	if isNeeded || s.ShardClocks != nil && *s.ShardClocks {
+		c.UseShardClocks()
+	}
+	return nil
 }
 
 func (j *Job) checkLabels() error {

@@ -19,6 +19,6 @@ A job file should keep its hashes from release to release, and the default shoul
 
 The cost is new hashes for kernels that only time themselves, and for Python. `shard_clocks = false` gives the old ones back.
 
-A kernel in Go that seeds from `time.Now` still needs `shard_clocks = true`, and has only the warning that all its shards agree. Go has seeded its own generator from random bytes since 1.20, and those differ by shard.
+A kernel in Go that calls `time.Now` [must say which it wants](bugs/go-kernel-shares-its-clock.md). Go has seeded its own generator from random bytes since 1.20, and those differ by shard.
 
 The pool does not choose the version, since an older caller could not read the contract that it got.

@@ -74,5 +74,5 @@ func couldRepeat(c *contract.Contract, shard, job reduce.Outputs) bool {
 }
 
 func warnOfSameness(cmd *cobra.Command, shards string) {
-	cmd.PrintErrf("warning: all %s gave the same output. If they should differ, seed the kernel from TIDEPOOL_SEED. A kernel in Go that seeds from the clock needs shard_clocks = true\n", shards)
+	cmd.PrintErrf("warning: all %s gave the same output. If they should differ, seed the kernel from TIDEPOOL_SEED\n", shards)
 }

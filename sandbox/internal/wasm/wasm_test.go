@@ -24,6 +24,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, binary []byte) {
+		FunctionNames(binary) // must not panic
 		m, err := Decode(binary)
 		if err != nil {
 			return
