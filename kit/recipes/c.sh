@@ -24,15 +24,23 @@ wrap() {
   for name in "${@:2}"; do echo "\$(filter $1,\$(LIBC_OBJS) \$(MUSL_PRINTSCAN_LONG_DOUBLE_OBJS)): CFLAGS += -D$name=__library_$name"; done >>Makefile
 }
 edit 's/#old/QUOTED(old)/; $a #define QUOTED(name) #name' $musl/src/include/features.h # so that an alias follows the new name
-mapfile -t maths < <(grep -oP '^CHECKED\(\K\w+' "$kit/src/maths.list" | sed '/^sqrt$/d; s/.*/&\n&f\n&l/')
 wrap %/__wasilibc_real.o __wasi_{{args,environ}{,_sizes}_get,fd_{,p}{read,write},fd_readdir,fd_prestat_get,path_readlink,poll_oneoff}
 wrap %/sbrk.o sbrk
-wrap "\$(OBJDIR)/$musl/src/math/%" "${maths[@]}"
-wrap "%/math-builtins.o %/sqrtl.o" sqrt{,f,l} # Elsewhere the library's sqrt is one instruction.
 wrap %/getopt_long.o getopt{,_long,_long_only}
 wrap %/strftime.o strftime{,_l}
 wrap %/wcsftime.o wcsftime{,_l}
 for name in vfprintf vfwprintf vfscanf; do wrap "%/$name.o %/$name.long-double.o" $name; done
+
+while read -r function takes may_not_vanish; do
+  for kind in double: float:f "long double:l"; do
+    type=${kind%:*} name=$function${kind#*:} objects="\$(OBJDIR)/$musl/src/math/%"
+    [[ $function != sqrt ]] || objects="%/math-builtins.o %/sqrtl.o" # Elsewhere the library's sqrt is one instruction.
+    wrap "$objects" "$name"
+    while read -r file; do
+      printf '\n#include "%s"\nCHECKED(%s, %s, %s, %s)\n' "$kit/src/maths.h" "$type" "$name" "$takes" "$may_not_vanish" >>"$file"
+    done < <(grep -l "^$type $name(" {$musl/src,libc-bottom-half/sources}/math/*.c)
+  done
+done <"$kit/src/maths.list"
 
 lib=$built/lib/wasm64-wasi
 flags=(-O2 -DNDEBUG -ffile-prefix-map="$PWD"=.)
@@ -47,9 +55,6 @@ own=("${clang[@]}" "${flags[@]}" "--sysroot=$built" "${emulated[@]}" -Wall -Werr
 mkdir own && cd own || exit
 "${own[@]}" "$kit"/src/*.c
 "${own[@]}" "$kit/src/scanning.c" '-DSCANNED=long double' -o scanning-long-double.o
-while read -r line; do
-  "${own[@]}" -include "$kit/src/maths.h" -xc - -o "checked-$(grep -oP '\(\K\w+' <<<"$line").o" <<<"$line"
-done <"$kit/src/maths.list"
 mv files.o memory.o scanning{,-long-double}.o "$lib" # which every model gets
 llvm-ar-19 d "$lib/libc.a" {getopt,strptime,qsort,vsprintf,rand,rand_r,random,lcong48}.o
 llvm-ar-19 qL "$lib/libc.a" ./*.o "$lib"/libwasi-emulated-{getpid,process-clocks,signal}.a

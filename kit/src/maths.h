@@ -1,10 +1,10 @@
-/* Sets errno after the mathematical functions, as Linux does and WASI's library does not.
- * The recipe compiles each line of maths.list after this header as an object of its own, since a model may have a variable y1. */
-#define _GNU_SOURCE
+/* Sets errno after a mathematical function, as Linux does and WASI's library does not.
+ * Each line of maths.list has a function's name, what it takes, and when its true result is not zero, so that a zero is an underflow.
+ * The recipe adds CHECKED to the function's own file, where the library's version is inlined. A second call made pow 40% slower. */
+#pragma once
 #include <errno.h>
 #include <math.h>
 #include <stdbool.h>
-#include "stop.h"
 
 /* What each shape of function takes, and which of those may be infinite or NaN. */
 #define TAKES_X(type) (type x), (x), x, x
@@ -14,10 +14,12 @@
 #define TAKES_NX(type) (int n, type x), (n, x), x, x
 #define TAKES_XL(type) (type x, long n), (x, n), x, x
 
-#define DEFINE(name, type, may_not_vanish, parameters, arguments, first, second) \
-	type __library_##name parameters; \
-	WEAK type name parameters { \
-		type result = __library_##name arguments; \
+#define DEFINE(checked, symbol, unchecked, type, may_not_vanish, parameters, arguments, first, second) \
+	type checked parameters __asm__(symbol); \
+	__attribute__((__weak__, flatten)) type checked parameters { \
+		type result = unchecked arguments; \
+		if (__builtin_expect(result != 0 && isfinite(result), true)) \
+			return result; \
 		if (isnan(result) && !isnan(first) && !isnan(second)) \
 			errno = EDOM; \
 		else if ((isinf(result) || (result == 0 && (may_not_vanish))) && isfinite(first) && isfinite(second)) \
@@ -25,9 +27,4 @@
 		return result; \
 	}
 #define EXPAND(...) DEFINE(__VA_ARGS__)
-
-/* The last argument says when the true result is not zero, so that a zero is an underflow. */
-#define CHECKED(name, takes, may_not_vanish) \
-	EXPAND(name, double, may_not_vanish, takes(double)) \
-	EXPAND(name##f, float, may_not_vanish, takes(float)) \
-	EXPAND(name##l, long double, may_not_vanish, takes(long double))
+#define CHECKED(type, name, takes, may_not_vanish) EXPAND(checked_##name, #name, __library_##name, type, may_not_vanish, takes(type))
