@@ -62,7 +62,7 @@ func logOfJob(t *testing.T, settings string) (string, error) {
 		t.Fatal(err)
 	}
 	job := must(jobfile.Load(file))
-	program := must(sandbox.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, nil))
+	program := must(sandbox.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, job.Local.Set()))
 	defer program.Close()
 	_, err := program.Run(t.Context(), 0, sandbox.RunOptions{})
 	failure, ok := errors.AsType[*sandbox.Failure](err)
