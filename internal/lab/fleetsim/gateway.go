@@ -118,6 +118,10 @@ func (l *leader) flush() {
 func (l *leader) deliver(all *wire.ToGateway) {
 	for _, delivery := range all.GetDeliveries() {
 		m, frame := l.sim.machine(ledger.WorkerID(delivery.Session>>32)), delivery.Frame
+		if frame.Refusal != nil && l.core.Ledger().Worker(m.id).Banned() {
+			l.sim.vacate(m.seat)
+			continue
+		}
 		if frame.Refusal != nil {
 			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
 		}

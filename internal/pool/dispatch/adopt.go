@@ -68,6 +68,7 @@ func (d *Dispatcher) putOff(a *agent, claims []claim) {
 // AdoptSome goes on adopting the leases that agents have reported, and reports whether none is left. [Dispatcher.Start] adopts all that are.
 func (d *Dispatcher) AdoptSome(now time.Duration) (done bool) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	later := &d.adoption
 	for claims := 0; claims < claimsPerCall && len(later.waiting) > 0; later.waiting = later.waiting[1:] {
 		claims += len(later.claims[later.waiting[0]])
@@ -118,13 +119,13 @@ func (d *Dispatcher) adopt(a *agent, c claim) bool {
 		return false
 	}
 	l := d.newLease(t, grant)
-	l.state, l.ticket, l.sentAt, l.adopted = held, draw.TicketID(c.Ticket), d.now, true
+	l.ticket, l.sentAt, l.adopted = draw.TicketID(c.Ticket), d.now, true
 	l.reclaimed = slices.Contains(t.claimants, a.ID())
 	l.late = l.reclaimed
 	if !l.reclaimed {
 		t.claimants = append(t.claimants, a.ID())
 	}
-	a.held = append(a.held, l)
+	l.moveTo(held, len(a.held))
 	d.startNext(a)
 	d.withdrawSurplus(t)
 	return true

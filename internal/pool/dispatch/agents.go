@@ -26,6 +26,7 @@ type agent struct {
 	workload
 	checkLine
 
+	// Only [lease.moveTo] changes these lists, and owedWork.
 	held         []*lease // sent and not answered, in the order that they run
 	owed         []*lease // drawn for it and not sent, in the order that they will be
 	uncounted    []*lease // answered, and not yet applied
@@ -39,6 +40,7 @@ type agent struct {
 	lastProbation  ledger.BlockRef
 	restUntil      float64
 	relapses       int // on probation
+	wantsFill      bool
 	isHungry       bool
 	isListedAsGone bool
 	// offers counts the times that it has connected or changed its capacity, the last at offeredAt.
@@ -93,6 +95,7 @@ func (d *Dispatcher) agent(id ledger.WorkerID) *agent {
 // replaces any earlier connection of that worker.
 func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presence, held []Lease) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	if missing := int(w.ID()) + 1 - len(d.agents); missing > 0 {
 		d.agents = append(d.agents, make([]*agent, missing)...)
 	}
@@ -107,7 +110,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	d.fit(a, hadPaused)
 	a.forgetSentChecks()
 	d.reconcile(a, held)
-	d.fill(a)
+	d.wantFill(a)
 }
 
 // Detach says that a worker's connection has ended. It may well be computing
@@ -135,13 +138,14 @@ func (d *Dispatcher) dismiss(a *agent) {
 // SetCapacity says that an agent can now take more, or less. With no slots it is paused, and its shards stand still.
 func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity Capacity) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	a := d.agent(id)
 	hadPaused := a.Offer().Slots == 0
 	a.Weigh(a.timedSpeed)
 	d.referee.Offer(&a.Machine, capacity)
 	d.fit(a, hadPaused)
 	if d.pace.overloaded { // its leases must wait for their straggler checks
-		d.fill(a)
+		d.wantFill(a)
 	} else {
 		d.visit(a)
 	}

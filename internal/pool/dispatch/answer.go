@@ -37,6 +37,7 @@ const (
 // says so. It may get the value first, and give the same answer again.
 func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	a, job, span := d.heardFrom(id), answer.Lease.Job, answer.Lease.Span
 	proof, valid := d.referee.Check(&a.Machine, job, span, answer.Lease.Engine, answer.Lease.Ticket)
 	if !valid || !answer.fits(span) {
@@ -76,7 +77,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		d.hear(l, v)
 	}
 	if taken && !d.pace.overloaded { // or else its next lease goes out with the acknowledgement, in one frame
-		d.fill(a)
+		d.wantFill(a)
 	}
 	return v
 }
@@ -121,8 +122,8 @@ func (a Answer) fits(span reduce.Block) bool {
 // take moves an answered lease out of its slot.
 func (d *Dispatcher) take(l *lease) {
 	a := l.agent
-	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
-	l.state, l.startedAt, l.late, a.leasedAt = uncounted, d.now, l.reclaimed, d.now
+	l.moveTo(uncounted, len(a.uncounted))
+	l.startedAt, l.late, a.leasedAt = d.now, l.reclaimed, d.now
 	delete(l.task.work.rests, a.ID())
 	l.task.work.setbacks.count = 0
 	d.pace.answers++
@@ -165,6 +166,7 @@ func (d *Dispatcher) closeLeases(votes []*schema.Vote, outcome ledger.Outcome) (
 // Release says that an attached worker gives a lease back without an answer.
 func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	a := d.heardFrom(id)
 	l := find(a.held, job, span)
 	if l == nil {
@@ -211,5 +213,5 @@ func (d *Dispatcher) drop(l *lease) {
 	d.droppedBy = append(d.droppedBy, uint32(l.agent.ID()))
 	d.end(l)
 	d.supply(l.task)
-	d.fill(l.agent)
+	d.wantFill(l.agent)
 }

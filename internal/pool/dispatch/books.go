@@ -58,7 +58,7 @@ func (d *Dispatcher) checkWork(w *work) error {
 			return fmt.Errorf("%v lacks leases, and nothing will draw them", t.span)
 		}
 		for _, l := range t.leases {
-			if a := l.agent; l.task != t || l.state == ended || !slices.Contains([][]*lease{a.owed, a.held, a.uncounted}[l.state], l) {
+			if a := l.agent; l.task != t || a.list(l.state) == nil || !slices.Contains(*a.list(l.state), l) {
 				return fmt.Errorf("worker %d does not list its lease of %v", a.ID(), t.span)
 			}
 		}
@@ -106,6 +106,9 @@ func (d *Dispatcher) checkCuts(w *work) error {
 func (d *Dispatcher) checkAgent(a *agent) error {
 	if a.Connected() != slices.Contains(d.everyone.Machines(), &a.Machine) {
 		return fmt.Errorf("worker %d is misfiled", a.ID())
+	}
+	if a.wantsFill {
+		return fmt.Errorf("worker %d wants filling, and the last call did not do it", a.ID())
 	}
 	leases := slices.Concat(a.owed, a.held, a.uncounted)
 	for _, l := range leases {

@@ -65,6 +65,8 @@ type Dispatcher struct {
 	rosters  map[string]*roster // of attached agents, by group
 	everyone *roster
 	expected []*trust.Machine // room for a draw's
+	// wanting are the agents that the call under way will fill before it returns.
+	wanting []*agent
 	// unswept are the agents that may still have leases of a job that has been retired.
 	unswept         []*agent
 	departures      []departure
@@ -146,11 +148,13 @@ func (d *Dispatcher) Start(now time.Duration) {
 	d.review(works)
 	d.catchUp(works[:min(len(works), drawsPerCall/maxFailedDraws)], retryInterval)
 	d.offerWork()
+	d.fillWanted()
 }
 
 // Observe tells the dispatcher about a command that the ledger has just applied.
 func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome ledger.Outcome) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	d.referee.Observe(command, outcome)
 	d.observeChecks(command, outcome)
 	d.observeRecount(command, outcome)
@@ -182,8 +186,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, slip := range outcome.Slipped {
 		d.followSlip(slip)
 	}
-	for _, a := range prefetch.Ahead(freed, d.prefetchAgents) {
-		d.fill(a)
+	d.moveUpStirred() // the rechecks that have joined their lines
+	for _, a := range freed {
+		d.wantFill(a)
 	}
 	if len(outcome.Changed) > 0 && d.started {
 		d.reviewAfter(outcome.Changed)
@@ -205,12 +210,13 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.sweep()
 	d.forgetDeparted()
 	d.noteAbsences()
-	d.moveUpRechecks()
+	d.stirRechecks()
 	d.moveUpStirred()
 	d.weighAnalysts()
 	d.tendDue(elapsed)
 	d.lastTick = d.now
 	d.feedInTurn(elapsed)
+	d.fillWanted() // before the checks, which go to agents that have no lease
 	d.advanceChecks(elapsed)
 	if len(d.droppedBy)+len(d.absences) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy, Absences: d.absences}}})

@@ -6,7 +6,8 @@
 //
 // A job that needs runs is a work. Its shards are uncut until they are cut into a block, and a block
 // that needs runs is a task. A lease is one agent's part in one task. It is owed to the agent from
-// when it is drawn, held once it is sent, and uncounted from its answer until the ledger has that.
+// when it is drawn, held once it is sent, and uncounted from its answer until the ledger has that (leasestate.go).
+// Leases are sent only at the end of a call (fill.go), so that nothing which follows from one can upset a loop.
 //
 // # The life of a block
 //

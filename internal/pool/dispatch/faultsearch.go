@@ -197,8 +197,8 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 	}
 	l := d.newLease(t, grant)
 	l.urgent = t.pressing
-	a.addOwed(0, l)
-	d.fill(a)
+	l.moveTo(owed, 0)
+	d.wantFill(a)
 	return true
 }
 

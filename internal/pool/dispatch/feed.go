@@ -63,6 +63,6 @@ func (d *Dispatcher) feed(leases float64) {
 	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
 	for _, a := range batch {
 		a.isHungry = false
-		d.fill(a)
+		d.wantFill(a)
 	}
 }

@@ -9,16 +9,6 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-type leaseState uint8
-
-// A lease is in the list of its agent that has the same name.
-const (
-	owed leaseState = iota
-	held
-	uncounted
-	ended
-)
-
 // A lease is one agent's part in one task.
 type lease struct {
 	// Its task's job and span, so that a search of an agent's leases reads nothing else.
@@ -84,12 +74,7 @@ func find(leases []*lease, job uint64, span reduce.Block) *lease {
 	return nil
 }
 
-func without(leases []*lease, l *lease) []*lease {
-	at := slices.Index(leases, l)
-	return slices.Delete(leases, at, at+1)
-}
-
-// newLease returns a lease that the caller must put in one of its agent's lists.
+// newLease returns a lease that the caller must move to one of its agent's lists.
 func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l := &lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.guessSeconds(t)), append(t.leases, l)
@@ -119,36 +104,20 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 			break
 		}
 	}
-	a.addOwed(at, l)
-	d.fill(a)
-}
-
-func (a *agent) addOwed(at int, l *lease) {
-	a.owed, a.owedWork = slices.Insert(a.owed, at, l), a.owedWork+l.work
-}
-
-func (a *agent) takeOwed(at int) {
-	a.owedWork -= a.owed[at].work
-	if at == 0 && len(a.owed) > a.Slots() {
-		a.owed[0], a.owed = nil, a.owed[1:] // a long line is not moved up for each lease
-		return
-	}
-	a.owed = slices.Delete(a.owed, at, at+1)
-	if len(a.owed) == 0 {
-		a.owedWork = 0 // whatever rounding has left
-	}
+	l.moveTo(owed, at)
+	d.wantFill(a)
 }
 
 // send hands a lease to its agent.
 func (d *Dispatcher) send(l *lease) {
 	a, at := l.agent, len(l.agent.held)
-	l.state, l.urgent, l.sentAt, a.leasedAt = held, l.task.urgent(), d.now, d.now
+	l.urgent, l.sentAt, a.leasedAt = l.task.urgent(), d.now, d.now
 	d.pace.budget--
 	d.suspendChecks(l)
 	for l.urgent && at > 0 && !a.held[at-1].running() && !a.held[at-1].urgent {
 		at--
 	}
-	a.held = slices.Insert(a.held, at, l)
+	l.moveTo(held, at)
 	if w := l.task.work; w.crew.mustLoad(a) {
 		d.beginLoad(a, w)
 	}
@@ -196,27 +165,24 @@ func (d *Dispatcher) startNext(a *agent) {
 
 // end takes a lease off all lists, without a word to its agent.
 func (d *Dispatcher) end(l *lease) {
-	switch a := l.agent; l.state {
+	a, t, was := l.agent, l.task, l.state
+	if was == ended {
+		return
+	}
+	l.moveTo(ended, 0)
+	switch was {
 	case owed:
-		a.takeOwed(slices.Index(a.owed, l))
 		l.charge(0)
 	case held:
 		l.charge(min(l.charged, max(0, d.ran(l))*a.SpeedNow()*float64(l.width())))
-		a.held = without(a.held, l)
 		d.pace.budget++
 		if l.standsAside() && !slices.ContainsFunc(a.held, func(other *lease) bool { return other.job == l.job }) {
 			a.loading = nil
 		}
 		d.startNext(a)
 		d.markHungry(a)
-	case uncounted:
-		a.uncounted = without(a.uncounted, l)
-	case ended:
-		return
+	default:
 	}
-	l.state = ended
-	t := l.task
-	t.leases = without(t.leases, l)
 	if t.side && len(t.leases) == 0 {
 		t.work.removeTask(t)
 	}

@@ -150,7 +150,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	if wanting != nil && wanting.hasFreshWork() && !wanting.retired {
 		d.send(d.assign(a, d.cut(wanting, wanting.uncut.next(), 0)))
 	}
-	d.fill(a)
+	d.wantFill(a)
 	return true
 }
 

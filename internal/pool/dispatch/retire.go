@@ -38,7 +38,8 @@ func (d *Dispatcher) sweep() {
 	for leases := 0; len(d.unswept) > 0 && leases < leasesPerCall; d.unswept = d.unswept[1:] {
 		if a := d.unswept[0]; a != nil {
 			leases += 1 + len(a.held) + len(a.owed)
-			d.fill(a)
+			d.shed(a)
+			d.wantFill(a)
 		}
 	}
 }

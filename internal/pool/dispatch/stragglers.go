@@ -92,7 +92,7 @@ func (d *Dispatcher) visit(a *agent) {
 			}
 		}
 	}
-	d.fill(a)
+	d.wantFill(a)
 }
 
 // CheckAbsence is for simulators, and reports whether a worker that has gone still has leases.

@@ -134,6 +134,7 @@ func (d *Dispatcher) excuse(l *lease, seconds float64) {
 // for data. It tells a new leader what an adopted lease has done, and the old one what a lost connection hid.
 func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block, seconds float64, loading bool) {
 	d.now = now.Seconds()
+	defer d.fillWanted()
 	a := d.heardFrom(id)
 	l := find(a.held, job, span)
 	if l == nil || !(seconds >= 0) {
@@ -145,7 +146,7 @@ func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64,
 		d.endLoad(a, l.task.work, 0)
 	}
 	d.startNext(a)
-	defer d.fill(a)
+	d.wantFill(a)
 	if !l.running() {
 		return
 	}

@@ -28,7 +28,7 @@ func (d *Dispatcher) canWait(j *ledger.Job) bool {
 func (d *Dispatcher) joinLine(j *ledger.Job, r rank, shards uint64) {
 	if j.Sealed() {
 		d.rechecksQueued++
-		d.moveUp(d.queue.join(j, kind{recheckLine: 1 + j.ID()%recheckLines}, rank{serial: d.rechecksQueued}, 0))
+		d.stir(d.queue.join(j, kind{recheckLine: 1 + j.ID()%recheckLines}, rank{serial: d.rechecksQueued}, 0))
 		return
 	}
 	d.stir(d.queue.join(j, d.kindOf(j), r, shards))
@@ -152,6 +152,7 @@ func (d *Dispatcher) stir(l *line) {
 	}
 }
 
+// moveUpStirred can begin and retire jobs, so its callers must be in no loop over jobs, tasks or leases.
 func (d *Dispatcher) moveUpStirred() {
 	for len(d.stirred) > 0 {
 		l := d.stirred[0]
@@ -160,12 +161,10 @@ func (d *Dispatcher) moveUpStirred() {
 	}
 }
 
-// moveUpRechecks is for the lines whose turns end with time.
-func (d *Dispatcher) moveUpRechecks() {
+// stirRechecks is for the lines whose turns end with time.
+func (d *Dispatcher) stirRechecks() {
 	for number := uint64(1); number <= recheckLines && d.rechecksQueued > 0; number++ {
-		if l := d.queue.lines[kind{recheckLine: number}]; l != nil {
-			d.moveUp(l)
-		}
+		d.stir(d.queue.lines[kind{recheckLine: number}])
 	}
 }
 
