@@ -35,8 +35,15 @@ func (s *Sim) seatFleet() {
 			s.config.Reseat(&seat.Seat)
 		}
 		seat.rhythm = profile.Rhythm(seat.Seat)
-		s.fillSeat(seat)
-		s.followPauses(seat)
+		join := func() {
+			s.fillSeat(seat)
+			s.followPauses(seat)
+		}
+		if seat.JoinsAt > 0 {
+			s.After(seat.JoinsAt, join)
+		} else {
+			join()
+		}
 		if seat.Exodus != nil {
 			s.After(seat.Exodus.After.Duration, func() { s.joinExodus(seat) })
 		}
@@ -193,7 +200,7 @@ func (m *machine) setPaused(paused bool) {
 // offered returns the seconds of work that the volunteers offered between two times.
 func (s *Sim) offered(from, to time.Duration) (seconds float64) {
 	for _, seat := range s.seats {
-		seconds += float64(seat.Slots) * s.config.Fleet.Rhythm(seat.Seat).Work(from, min(to, seat.emptyFrom))
+		seconds += float64(seat.Slots) * s.config.Fleet.Rhythm(seat.Seat).Work(min(max(from, seat.JoinsAt), to), min(to, seat.emptyFrom))
 	}
 	return seconds
 }
