@@ -109,7 +109,7 @@ func (r *reign) start() {
 }
 
 func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
-	r.dispatcher.Observe(r.config.Uptime(), command, outcome)
+	r.dispatcher.Observe(r.config.Uptime(), outcome)
 	for _, j := range outcome.Changed {
 		r.trackSealing(j, !j.Blank() || r.sealerOf[j.ID()] != nil)
 		for _, l := range r.links {

@@ -184,7 +184,7 @@ func (m *mill) vote(count int) {
 }
 
 func (m *mill) commit(command *schema.Command) {
-	m.dispatcher.Observe(m.now, command, m.ledger.Apply(m.ledger.Pool().Applied+1, command, discard{}))
+	m.dispatcher.Observe(m.now, m.ledger.Apply(m.ledger.Pool().Applied+1, command, discard{}))
 }
 
 func (m *mill) fold() {

@@ -75,7 +75,7 @@ func (r *rig) apply(command *schema.Command) ledger.Outcome {
 	r.ledger.SetAside(r.aside)
 	outcome := r.ledger.Apply(r.ledger.Pool().Applied+1, command, r.store)
 	if r.dispatcher != nil {
-		r.dispatcher.Observe(r.now, command, outcome)
+		r.dispatcher.Observe(r.now, outcome)
 	}
 	return outcome
 }

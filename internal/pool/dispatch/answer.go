@@ -141,13 +141,10 @@ func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
 	}
 }
 
-// closeLeases ends the leases behind some votes that the ledger has applied, and returns their agents.
-func (d *Dispatcher) closeLeases(votes []*schema.Vote, outcome ledger.Outcome) (freed []*agent) {
-	if outcome.Err != nil {
-		return nil
-	}
-	freed = make([]*agent, 0, len(votes))
-	for i, v := range prefetch.Ahead(votes, d.prefetchVoters) {
+// closeLeases ends the leases behind the votes that the ledger has applied, and returns their agents.
+func (d *Dispatcher) closeLeases(outcome ledger.Outcome) (freed []*agent) {
+	freed = make([]*agent, 0, len(outcome.Votes))
+	for i, v := range prefetch.Ahead(outcome.Votes, d.prefetchVoters) {
 		a := d.heardFrom(ledger.WorkerID(v.Worker))
 		if a == nil || slices.Contains(outcome.NeedValue, i) {
 			continue

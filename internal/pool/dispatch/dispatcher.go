@@ -151,14 +151,14 @@ func (d *Dispatcher) Start(now time.Duration) {
 	d.fillWanted()
 }
 
-// Observe tells the dispatcher about a command that the ledger has just applied.
-func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome ledger.Outcome) {
+// Observe tells the dispatcher what came of the command that the ledger has just applied.
+func (d *Dispatcher) Observe(now time.Duration, outcome ledger.Outcome) {
 	d.now = now.Seconds()
 	defer d.fillWanted()
-	d.referee.Observe(command, outcome)
-	d.observeChecks(command, outcome)
-	d.observeRecount(command, outcome)
-	d.recalling.observe(command.GetRecall(), outcome.Err)
+	d.referee.Observe(outcome)
+	d.observeChecks(outcome)
+	d.observeRecount(outcome)
+	d.recalling.observe(outcome.Recall, outcome.Err)
 	for _, j := range outcome.Changed {
 		d.follow(j)
 		d.followReaders(j)
@@ -167,8 +167,8 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.regroup()
 	}
 	d.moveUpStirred()
-	freed := d.closeLeases(command.GetVotes().GetVotes(), outcome)
-	if (command.GetBan().GetBanned() || command.GetLeave() != nil) && outcome.Err == nil {
+	freed := d.closeLeases(outcome)
+	if outcome.Dismissed {
 		d.dismiss(d.agent(outcome.Worker))
 	}
 	for _, c := range outcome.Caught {

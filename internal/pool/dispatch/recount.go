@@ -14,8 +14,8 @@ func (d *Dispatcher) askForRecount() {
 }
 
 // observeRecount takes on the blocks that a raised assurance has reopened.
-func (d *Dispatcher) observeRecount(command *schema.Command, outcome ledger.Outcome) {
-	d.recountAsked = d.recountAsked && !command.GetRecount()
+func (d *Dispatcher) observeRecount(outcome ledger.Outcome) {
+	d.recountAsked = d.recountAsked && !outcome.Recounted
 	for _, ref := range outcome.Reopened {
 		w := d.wake(ref.Job.ID())
 		if w == nil || ref.Job.VotesDropped() {
@@ -27,7 +27,7 @@ func (d *Dispatcher) observeRecount(command *schema.Command, outcome ledger.Outc
 			d.reconsider(ref)
 		}
 	}
-	if command.GetRecount() {
+	if outcome.Recounted {
 		d.askForRecount() // a job that is all but sealed waits for the last step
 	}
 }

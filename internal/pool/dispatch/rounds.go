@@ -141,14 +141,14 @@ func (d *Dispatcher) IsChecking(job uint64) bool {
 }
 
 // observeChecks comes before all else that follows from a command, so that no check is sent of a job that it has deleted.
-func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outcome) {
-	if d.checking.tookOverOn == 0 && command.Time != 0 {
-		d.takeOverWait(command.Time)
+func (d *Dispatcher) observeChecks(outcome ledger.Outcome) {
+	if d.checking.tookOverOn == 0 && outcome.Date != 0 {
+		d.takeOverWait(outcome.Date)
 	}
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
 		d.followChecks(j)
 	}
-	if set := d.ledger.Set(outcome.Job); set != nil && command.GetOpenSet() != nil { // its group may have changed
+	if set := d.ledger.Set(outcome.Job); set != nil && outcome.OpenedSet { // its group may have changed
 		for _, j := range set.Jobs() {
 			d.followChecks(j)
 		}
@@ -156,7 +156,7 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 	for d.ledger.Pool().ChecksOff && len(d.checking.rounds) > 0 {
 		d.endRound(d.checking.rounds[0])
 	}
-	if report := command.GetChecked(); report != nil {
+	if report := outcome.Checked; report != nil {
 		// The last report ends the round even if the job has lost a checker meanwhile.
 		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && !report.Done && d.wantsChecks(r.job, r.kind) {
 			r.reporting = false

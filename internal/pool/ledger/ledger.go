@@ -71,11 +71,36 @@ type Outcome struct {
 	Erased []ObjectName
 	// Regrouped says that [jobBook.GroupOf] may have changed for any job.
 	Regrouped bool
+	// Date is the command's, in Unix seconds, or zero.
+	Date int64
+	// Votes are those that were taken from agents' answers. All were counted, but for those in NeedValue.
+	Votes []*schema.Vote
+	// Dismissed says that Worker was banned, or has left.
+	Dismissed bool
+	// OpenedSet says that Job is a set which was opened, or opened again.
+	OpenedSet bool
+	// Raised is the screening job or the set that a seal was asked for.
+	Raised uint64
+	// Recounted says that the recounts have taken a step.
+	Recounted bool
+	// Checked is a report of checks, and Recall a recall of archived blocks. Err says whether it was refused.
+	Checked *schema.Checked
+	Recall  *schema.Recall
 
 	// newToken says that an account which was there before has been given another token.
 	newToken bool
 	// changedToken says that an account has got a token, or lost one.
 	changedToken bool
+}
+
+// conclude adds what follows from the command and its error alone, so that the dispatcher need read no command.
+func (o *Outcome) conclude(command *schema.Command, err error) {
+	o.Err, o.Date = err, command.Time
+	o.OpenedSet, o.Raised, o.Recounted = command.GetOpenSet() != nil, command.GetSeal(), command.GetRecount()
+	o.Checked, o.Recall = command.GetChecked(), command.GetRecall()
+	if err == nil {
+		o.Votes, o.Dismissed = command.GetVotes().GetVotes(), command.GetBan().GetBanned() || command.GetLeave() != nil
+	}
 }
 
 // A BlockRef names a block without keeping its page in memory.
@@ -211,7 +236,7 @@ func (l *Ledger) apply(index uint64, command *schema.Command, store Writer) Outc
 	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}
-	l.outcome.Err = err
+	l.outcome.conclude(command, err)
 	return l.outcome
 }
 

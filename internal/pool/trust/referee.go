@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // A Referee holds what one leader knows of the fleet.
@@ -59,8 +58,8 @@ func (r *Referee) SpeedUp(factor float64) { r.speedUp = max(factor, 1) }
 func (r *Referee) Start() { r.startedAt = r.clock() }
 
 // Observe tells the referee of a command that the ledger has just applied, before anything else follows from it.
-func (r *Referee) Observe(command *schema.Command, outcome ledger.Outcome) {
-	r.raised = command.GetSeal()
+func (r *Referee) Observe(outcome ledger.Outcome) {
+	r.raised = outcome.Raised
 	if m := r.machine(outcome.Worker); m != nil {
 		r.noteVouched(m)
 		r.listInGroup(m)
