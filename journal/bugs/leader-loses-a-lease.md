@@ -14,6 +14,7 @@ If the list was empty by then, the leader crashed. The simulators never had many
 The first rule also closes three paths that were found by reading, and were never seen to fail. A tick could retire a job that it had yet to tend, and so put it back on the agenda.
 A visit could shorten the list of answers that it was going through. And a job's retries could lose the tasks that they were counting.
 
-**Cost.** Within one call, a draw now sees earlier draws as owed, and no longer as sent. Tickets also take their random numbers later, so every seed gives another run. FIGURES
+**Cost.** Within one call, a draw now sees earlier draws as owed, and no longer as sent. Tickets also take their random numbers later, so every seed gives another run. Over ten seeds of `tidelab sim stretch field --agents 300 --jobs 2`, the mean stretch went from 2.78 to 2.80 for the cold job, and from 3.91 to 3.81 for the warm one. Both are within chance.
+One test had asked that three very noisy machines end a job on one seed, which they now fail. They end it on 41 of 60 seeds before the change, and on 39 after it. So the test now asks for five of ten.
 
 **Tests.** `TestARecheckWhoseTurnComesBetweenTicksLosesNoLease` plays the case step by step. `TestManyRechecksBetweenTicksLoseNoLease` lets the fleet simulator find it, with the books checked. On the code before the first patch, it ends in that crash.

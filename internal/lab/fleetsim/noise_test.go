@@ -50,20 +50,21 @@ func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
 	}
 }
 
-// Three machines that are wrong on one run in five never leave a job waiting, or seal it wrong.
+// Three machines that are wrong on one run in five never leave a job waiting, or seal it wrong. Reruns end about two such jobs in three.
 func TestThreeMachinesThatOftenSlipEndAJobOrFailIt(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	for seed := range int64(10) {
-		if j, failure := noisyJob(3, 600, 0.2, seed); j.Wrong || !j.Done() && !strings.Contains(failure, "wrong answers") {
+	const seeds = 10
+	ended := 0
+	for seed := range int64(seeds) {
+		switch j, failure := noisyJob(3, 600, 0.2, seed); {
+		case j.Wrong || !j.Done() && !strings.Contains(failure, "wrong answers"):
 			t.Errorf("seed %d: done %v, wrong %v, failure %q", seed, j.Done(), j.Wrong, failure)
+		case failure == "":
+			ended++
 		}
 	}
-}
-
-func TestThreeMachinesThatOftenSlipEndAJobByReruns(t *testing.T) {
-	t.Parallel()
-	if j, failure := noisyJob(3, 600, 0.2, 1); !j.Done() || j.Wrong {
-		t.Errorf("done %v, wrong %v, failure %q", j.Done(), j.Wrong, failure)
+	if ended < seeds/2 {
+		t.Errorf("only %d of %d jobs ended", ended, seeds)
 	}
 }

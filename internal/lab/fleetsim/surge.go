@@ -47,7 +47,7 @@ type SurgePart struct {
 	ShardsPerVote  float64 `json:"shards_per_vote"`
 	// OfferedPerShard is the offered time that went into each accepted shard, in runs of it.
 	OfferedPerShard float64 `json:"offered_per_shard"`
-	// QueueSeconds is the most work that waited for the leader in the gateway.
+	// QueueSeconds is the most of the leader's time that answers waited for in the gateway.
 	QueueSeconds float64 `json:"queue_seconds"`
 }
 
@@ -135,7 +135,11 @@ func (s *Sim) watchSurgePart(name string, span time.Duration, share float64) Sur
 				busy, slots = busy+m.running, slots+m.Slots
 			}
 		}
-		part.QueueSeconds = max(part.QueueSeconds, float64(len(s.leader.gathered))*s.config.Delays.Vote.Seconds())
+		waiting := 0
+		for _, event := range s.leader.gathered {
+			waiting += len(event.Answers)
+		}
+		part.QueueSeconds = max(part.QueueSeconds, float64(waiting)*s.config.Delays.Vote.Seconds())
 	}
 	after, answers := s.usage(), float64(s.answerCount-answersBefore)
 	part.Busy, part.VotesPerSecond = float64(busy)/float64(max(slots, 1)), answers/span.Seconds()/share
