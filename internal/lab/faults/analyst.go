@@ -74,6 +74,7 @@ func (a *analyst) study(ctx context.Context, job kernels.Job, kind string) error
 
 // place submits an order until it has a job. It gives some up after a plain refusal, which must have made none.
 func (a *analyst) place(ctx context.Context, order history.Order, call history.Call, send func(*client.Client) (client.Job, error)) (id string, made bool) {
+	order.Flooder = a.flooder
 	a.record.Add(history.Entry{Order: &order})
 	call.Key = order.Key
 	attempt := func() history.Call { return a.ask(call, send) }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -22,6 +23,7 @@ type reach int
 const (
 	oneCoordinator reach = iota // as many strike at once as make a minority
 	someGateways
+	noServer  // it comes from clients, beside faults on a minority
 	wholePool // no other fault strikes a coordinator meanwhile
 )
 
@@ -50,12 +52,16 @@ var kinds = []kind{
 	{"full-disk", oneCoordinator, fillDisk},
 	{"wrong-clock", oneCoordinator, setClocks},
 	{"unused-restore", oneCoordinator, leaveRestore},
+	{"slow", oneCoordinator, slow},
 
 	{"gateway-kill", someGateways, kill},
 	{"gateway-pause", someGateways, pause},
 	{"gateway-empty-disk", someGateways, loseDisk},
 	{"gateway-wrong-clock", someGateways, setClocks},
 	{"gateway-cut-off", someGateways, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
+	{"gateway-slow", someGateways, slow},
+
+	{history.Overload, noServer, overload},
 
 	{"device-rollback", wholePool, func(s *strike) error { return goBack(s, rollBack) }},
 	{"replace", wholePool, replace},
@@ -65,6 +71,8 @@ var kinds = []kind{
 	{"double-damage", wholePool, damageMost},
 	{"no-majority", wholePool, loseMajority},
 	{"forgotten-write", wholePool, forgetWrite},
+	{"slow-followers", wholePool, slowFollowers},
+	{"overload-no-majority", wholePool, overloadWithoutMajority},
 }
 
 // Kinds returns the names of the kinds of fault.

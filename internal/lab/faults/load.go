@@ -96,7 +96,7 @@ func runLoad(ctx context.Context, account *login, options Options, record *histo
 
 func (l *load) newWitness(name string, gateways []string) (witness, error) {
 	user, err := l.login.through(gateways)
-	return witness{name, user, l.record}, err
+	return witness{name: name, user: user, record: l.record}, err
 }
 
 // watch polls running jobs through one gateway.

@@ -18,6 +18,8 @@ import (
 const (
 	// Between faults a pool gets some work done. Gateways rest longer, so that many fail-overs are measured alone.
 	longestRest, longestGatewayRest = 4 * time.Second, 30 * time.Second
+	// Floods are rarer still, since each holds up the faults on the whole pool.
+	longestFloodRest = 2 * time.Minute
 	// Of three faults on a coordinator, leaderInThree aim at the leader.
 	leaderInThree = 2
 )
@@ -61,13 +63,14 @@ func runStorm(ctx context.Context, c *cluster, options Options) {
 	for range (options.Coordinators-1)/2 - 1 {
 		lane(longestRest, oneCoordinator)
 	}
+	lane(longestFloodRest, noServer)
 	<-striking.Done()
 	lanes.Wait()
 }
 
 func (s *storm) strike(random *rand.Rand, k kind) error {
 	switch k.reach {
-	case oneCoordinator:
+	case oneCoordinator, noServer:
 		s.calm.RLock()
 		defer s.calm.RUnlock()
 	case wholePool:

@@ -21,6 +21,9 @@ type strike struct {
 
 // aim claims some gateways, or one coordinator that no other fault holds.
 func (s *strike) aim(r reach) {
+	if r == noServer {
+		return
+	}
 	if r == someGateways {
 		gateways := shuffled(s.random, s.role(launch.Gateway))
 		s.victims = s.claim(gateways[:1+s.random.IntN(len(gateways))])

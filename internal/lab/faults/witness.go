@@ -19,15 +19,17 @@ const retryPause = 100 * time.Millisecond
 
 // A witness is a real client that records each of its calls.
 type witness struct {
-	name   string
-	user   *user
-	record *history.Recorder
+	name string
+	// flooder names its account, unless that is the one analyst's.
+	flooder string
+	user    *user
+	record  *history.Recorder
 }
 
 // try makes one call. Only its time is the pool's: what the witness does with the reply comes after.
 func (w witness) try(call history.Call, send func(*client.Client) ([]client.Job, error)) history.Call {
 	pool := w.user.client()
-	call.Client, call.Began = w.name, w.record.Now()
+	call.Client, call.Flooder, call.Began = w.name, w.flooder, w.record.Now()
 	jobs, err := send(pool)
 	for call.Op == history.Wait && w.user.isLapse(pool, err) { // its analyst waits on with the new config
 		time.Sleep(retryPause)

@@ -21,6 +21,7 @@ const (
 	NoMajority    Claim = "promise 5"
 	OneJobForAKey Claim = "one job for a key"
 	Recovers      Claim = "recovery"
+	Fair          Claim = "a flood refuses nobody else"
 )
 
 // A Violation is a broken claim.
@@ -94,6 +95,7 @@ func Check(h *History) []Violation {
 	c.checkLists()
 	c.checkKeys()
 	c.checkOutages()
+	c.checkFloods()
 	c.checkErrors()
 	c.checkRun()
 	slices.SortStableFunc(c.violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })

@@ -32,12 +32,14 @@ func honest() *History {
 		return []View{view}
 	}
 	b := View{Job: "B", Contract: hash("b"), State: client.Failed, Answer: Answer{FailedShard: &seven}}
+	d := View{Job: "D", Contract: hash("d"), State: client.Failed, Answer: b.Answer}
 	replay := func() *Replay { return &Replay{File: hash("file"), Sealed: right.Result, Result: right.Result} }
 	return &History{
 		Orders: []Order{
 			{Key: "a", Contract: hash("a"), Shards: 100, Answer: right},
 			{Key: "b", Contract: hash("b"), Shards: 10, Answer: b.Answer},
 			{Key: "c", Contract: hash("c"), Shards: 10},
+			{Key: "d", Contract: hash("d"), Shards: 10, Answer: b.Answer, Flooder: "flooder"},
 		},
 		Calls: []Call{
 			{Span: seconds(0, 1), Client: "lost", Op: Submit, Key: "a", Outcome: Unknown},
@@ -51,6 +53,8 @@ func honest() *History {
 			{Span: seconds(3, 30), Client: "wait", Op: Wait, Job: "A", Outcome: OK, Views: a(client.Sealed, 100)},
 			{Span: seconds(31, 32), Client: "export", Op: Export, Job: "A", Outcome: OK, Replay: replay()},
 			{Span: seconds(33, 34), Client: "failing", Op: Submit, Key: "b", Outcome: OK, Views: []View{b}},
+			{Span: seconds(33, 34), Client: "flood", Flooder: "flooder", Op: Submit, Key: "d", Outcome: OK, Views: []View{d}},
+			{Span: seconds(35, 36), Client: "flood's list", Flooder: "flooder", Op: List, Outcome: OK, Views: []View{d}},
 			{Span: seconds(35, 36), Client: "delete", Op: Delete, Job: "B", Outcome: OK},
 			{Span: seconds(37, 38), Client: "deleted", Op: Status, Job: "B", Outcome: Gone},
 			{Span: seconds(39, 40), Client: "list", Op: List, Outcome: OK, Views: append(a(client.Sealed, 100), View{Job: "of another run"})},
@@ -96,6 +100,7 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		{NothingLost, "there is no job A", func(h *History) { h.call("status in outage").Outcome, h.Outages = Gone, nil }},
 		{NothingLost, "there is no job B", func(h *History) { h.call("delete").Outcome = Refused }},
 		{NothingLost, "lacks job A", func(h *History) { h.call("list").Views = nil }},
+		{NothingLost, "lacks job D", func(h *History) { h.call("flood's list").Views = nil }},
 		{NothingLost, "another contract than before", func(h *History) { h.view("quick").Contract = hash("b") }},
 		{NothingLost, "was sealed", func(h *History) { h.view("list").State, h.view("list").Answer = client.Running, Answer{} }},
 		{NothingLost, "nobody had asked", func(h *History) { h.view("again").State = client.Cancelled }},
@@ -121,6 +126,8 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 
 		{OneJobForAKey, "jobs A and A2", func(h *History) { h.view("again").Job = "A2" }},
 		{OneJobForAKey, "jobs A and A2", func(h *History) { h.list(View{Job: "A2", Contract: hash("a")}) }},
+
+		{Fair, "another analyst's flood", func(h *History) { h.Faults[0].Kind, h.Outages = Overload, nil }},
 
 		{Recovers, "never ended", func(h *History) { h.view("failing").State = client.Running }},
 		{Recovers, "internal error", func(h *History) { h.call("deleted").Outcome, h.call("deleted").Error = Other, "internal error" }},

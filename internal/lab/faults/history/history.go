@@ -47,6 +47,8 @@ type Order struct {
 	Kind     string        `json:"kind"`
 	Contract contract.Hash `json:"contract"`
 	Shards   uint64        `json:"shards"`
+	// Flooder names its account, if that is a flood's.
+	Flooder string `json:"flooder,omitempty"`
 	// Reused shards were run for the job that this one extends.
 	Reused uint64 `json:"reused,omitempty"`
 	Answer
@@ -107,6 +109,7 @@ const (
 type Call struct {
 	Span
 	Client  string  `json:"client"`
+	Flooder string  `json:"flooder,omitempty"` // as in an Order
 	Op      Op      `json:"op"`
 	Key     string  `json:"key,omitempty"`
 	Job     string  `json:"job,omitempty"`
@@ -124,6 +127,9 @@ type Replay struct {
 	Result contract.Hash `json:"result"`
 	Error  string        `json:"error,omitempty"`
 }
+
+// Overload is the kind of fault in which one analyst floods the pool.
+const Overload = "overload"
 
 // A Fault lasts from when it had struck until its nodes were back at work.
 type Fault struct {

@@ -63,7 +63,7 @@ func (c *checker) checkKept(j *job) {
 	}
 }
 
-// checkLists wants each list to have every job that exists.
+// checkLists wants each list to have every job that its account has.
 func (c *checker) checkLists() {
 	missed := map[*job]bool{}
 	for _, call := range c.calls {
@@ -75,7 +75,7 @@ func (c *checker) checkLists() {
 			listed[view.Job] = true
 		}
 		for _, j := range c.jobs {
-			if !listed[j.id] && !missed[j] && j.sightings[0].before(call.Span) && !j.asked(Delete, call.Span) {
+			if j.order.Flooder == call.Flooder && !listed[j.id] && !missed[j] && j.sightings[0].before(call.Span) && !j.asked(Delete, call.Span) {
 				missed[j] = true
 				c.broken(NothingLost, call.Ended, "the list of jobs lacks job %s, which nobody had deleted", j.id)
 			}

@@ -31,6 +31,23 @@ func (c *checker) checkOutages() {
 
 func (c *checker) inOutage(s Span) bool { return slices.ContainsFunc(c.Outages, s.within) }
 
+// checkFloods wants the others answered during a flood, unless another fault was near.
+func (c *checker) checkFloods() {
+	for _, call := range c.calls {
+		if call.Flooder != "" || call.Outcome != Refused && call.Outcome != Unknown {
+			continue
+		}
+		var flooded, excused bool
+		for _, fault := range c.Faults {
+			flooded = flooded || fault.Kind == Overload && fault.overlaps(call.Span)
+			excused = excused || fault.Kind != Overload && fault.overlaps(Span{call.Began - refusalLimit, call.Ended + settleTime})
+		}
+		if flooded && !excused {
+			c.broken(Fair, call.Ended, "%s got no answer to %s during another analyst's flood: %s", call.Client, call.Op, call.Error)
+		}
+	}
+}
+
 // checkErrors reports the errors that no fault excuses, each kind once.
 func (c *checker) checkErrors() {
 	seen := map[string]bool{}
