@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 func TestACallStaysAwayAsLongAsABusyPoolAsksAndLongerEachTime(t *testing.T) {
@@ -36,6 +38,29 @@ func TestSilenceIsPutDownToACrowdOnlyWhileSomethingShowsOne(t *testing.T) {
 	for attempt := range excusesInACrowd + 1 {
 		if excused := isExcused(false); excused != (attempt < excusesInACrowd) {
 			t.Errorf("attempt %d is excused: %v", attempt, excused)
+		}
+	}
+}
+
+func TestWordThatThePoolHasNoLeaderEndsTheExcuses(t *testing.T) {
+	for _, noLeader := range []outcome{
+		refusal(http.StatusServiceUnavailable, strings.NewReader(`{"error": "the pool has no leader"}`)),
+		unanswered(&pki.TunnelRefusal{}, false),
+	} {
+		var e effort
+		e.excusingSilence(outcome{busy: true, stayAway: time.Second}, false)
+		if e.excusingSilence(noLeader, false); e.excusingSilence(outcome{err: errSilent}, false).busy {
+			t.Errorf("after %T, silence still puts the refusal off", noLeader.err)
+		}
+	}
+}
+
+func TestOnlyALongTimeInLinePutsOffAReadsRefusal(t *testing.T) {
+	began := time.Now()
+	for inLine, want := range map[time.Duration]time.Duration{quickSilence / 2: patience, 2 * quickSilence: 2*quickSilence + patience} {
+		e := effort{request: request{method: http.MethodGet}, began: began, deadline: began.Add(patience)}
+		if e.record("gateway", outcome{err: errSilent, lastLife: new(began.Add(inLine))}); e.deadline.Sub(began) != want {
+			t.Errorf("after %v in line, its patience ends at %v, want %v", inLine, e.deadline.Sub(began), want)
 		}
 	}
 }

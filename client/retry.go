@@ -131,9 +131,13 @@ func (e *effort) silence() time.Duration {
 // excusingSilence takes a silent attempt for a busy pool's if that has lately said so, or has served this client's other calls meanwhile.
 // In a crowd, an attempt can run out of time before it has its connection. To give up then could leave a change in doubt.
 func (e *effort) excusingSilence(got outcome, othersServed bool) outcome {
+	_, noTunnel := errors.AsType[*pki.TunnelRefusal](got.err)
+	_, refused := errors.AsType[*Error](got.err)
 	switch {
 	case got.stayAway > 0:
 		e.excuses = excusesInACrowd
+	case (noTunnel || refused) && !got.busy: // it has now said that it has no leader
+		e.excuses = 0
 	case errors.Is(got.err, errSilent) && !e.bulk && (othersServed || e.excuses > 0):
 		e.excuses, got.busy, got.stayAway = e.excuses-1, true, firstRest
 	}
@@ -169,8 +173,10 @@ func (e *effort) record(gateway string, got outcome) {
 	if e.bulk && got.uncertain {
 		e.renew()
 	}
-	// The time that the leader had the request in hand is no time that the pool was unavailable.
-	if got.lastLife != nil && !got.busy && e.renewals < maxRenewals {
+	// The time that the leader had the request in hand is no time that the pool was unavailable. But a leader also shows life
+	// for a moment as it loses its majority, and a read, which leaves nothing in doubt, must then refuse within five seconds.
+	inHand := got.lastLife != nil && (e.method != http.MethodGet || got.lastLife.Sub(e.began) > quickSilence)
+	if inHand && !got.busy && e.renewals < maxRenewals {
 		e.deadline, e.renewals = got.lastLife.Add(patience), e.renewals+1
 	}
 }
