@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,19 +114,33 @@ func (s *server) awaitEnd(c *call, asked time.Duration) error {
 // glance returns what tells of a job's or a set's next change, and what its answer costs in reports. That is none if there is nothing to wait for.
 func (s *server) glance(c *call, id uint64) (changed <-chan struct{}, reports int, err error) {
 	err = s.check(func(l *ledger.Ledger) error {
+		watched := id
 		switch set, j := l.Set(id), l.Job(id); {
 		case maySee(c.account.Name, set) && !newSetView(set, c.account.Name).state().Ended():
 			reports = 1 + len(set.Jobs())/listedPerReport
 			if c.isOn("brief") {
 				reports = 1 + len(set.Jobs())/summedPerReport
 			}
+			watched = decisiveFor(c.account.Name, set)
 		case mayRead(c.account.Name, j) && !stateOf(j).Ended():
 			reports = 1
 		default:
 			return nil
 		}
-		changed = s.node.Changed(id)
+		changed = s.node.Changed(watched)
 		return nil
 	})
 	return changed, reports, err
+}
+
+// decisiveFor returns the id of what must change before a set can end for a reader. Their part of it may end while the rest runs on.
+func decisiveFor(reader string, set *ledger.Set) uint64 {
+	if !mayReadWhole(reader, set) {
+		for _, j := range slices.Backward(set.Jobs()) { // since the first to be submitted mostly end first
+			if mayRead(reader, j) && !stateOf(j).Ended() {
+				return j.ID()
+			}
+		}
+	}
+	return set.ID()
 }

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -43,21 +45,49 @@ func TestWaitersShareOneBudgetAndACrowdSlowsOnlyItsOwnReports(t *testing.T) {
 	}
 }
 
-func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) {
-	const set, first, second = 100, 101, 102
-	c := newCrowd(t, 0, 0, 1)
+// The ids in [newCrowdWithSweep].
+const sweepOfTwo, firstOfTwo, secondOfTwo = 100, 101, 102
+
+func newCrowdWithSweep(t *testing.T) (c crowd, do func(*schema.Command)) {
+	c = newCrowd(t, 0, 0, 1)
 	var order *schema.Order
 	_ = c.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { order = l.Job(1).Order().CloneVT(); return nil })
-	do := func(command *schema.Command) { c.doEach(1, func(int) *schema.Command { return command }) }
+	do = func(command *schema.Command) { c.doEach(1, func(int) *schema.Command { return command }) }
 	do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{
-		Set: &schema.Set{Id: set, Analyst: "analyst", Kind: schema.SetKind_SET_KIND_SWEEP, Key: "sweep", Places: 2},
+		Set: &schema.Set{Id: sweepOfTwo, Analyst: "analyst", Kind: schema.SetKind_SET_KIND_SWEEP, Key: "sweep", Places: 2},
 	}}})
-	for id, place := range map[uint64]string{first: "1", second: "2"} {
-		order.Id, order.Set, order.Place = id, set, place
+	for id, place := range map[uint64]string{firstOfTwo: "1", secondOfTwo: "2"} {
+		order.Id, order.Set, order.Place = id, sweepOfTwo, place
 		do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 	}
+	return c, do
+}
+
+func TestAWaiterWhoHasOnlySomeOfASetIsWokenByTheirEnd(t *testing.T) {
+	c, do := newCrowdWithSweep(t)
+	hash := contract.HashOf([]byte("reader"))
+	do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "reader", TokenHash: hash[:]}}})
+	share := httptest.NewRequest(http.MethodPatch, client.Prefix+"/jobs/"+ledger.JobName(firstOfTwo), strings.NewReader(`{"share": ["reader"]}`))
+	share.Header.Set("Authorization", "Bearer analyst")
+	c.api.ServeHTTP(httptest.NewRecorder(), share)
+
+	s, reader := &server{node: c.node}, &call{Request: httptest.NewRequest(http.MethodGet, "/", nil), account: &schema.Account{Name: "reader"}}
+	changed, reports, err := s.glance(reader, sweepOfTwo)
+	if err != nil || reports == 0 {
+		t.Fatalf("the reader has nothing to wait for: %v", err)
+	}
+	do(&schema.Command{Op: &schema.Command_Cancel{Cancel: firstOfTwo}})
+	select {
+	case <-changed:
+	default:
+		t.Error("the reader's only job has ended, and they were not woken")
+	}
+}
+
+func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) {
+	c, do := newCrowdWithSweep(t)
 	listed := func() int {
-		request, response := httptest.NewRequest(http.MethodGet, client.Prefix+"/jobs/"+ledger.JobName(set)+"?brief=true", nil), httptest.NewRecorder()
+		request, response := httptest.NewRequest(http.MethodGet, client.Prefix+"/jobs/"+ledger.JobName(sweepOfTwo)+"?brief=true", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer analyst")
 		c.api.ServeHTTP(response, request)
 		var job client.Job
@@ -67,7 +97,7 @@ func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) 
 		return len(job.Members.Jobs)
 	}
 	var changed <-chan struct{}
-	_ = c.node.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error { changed = c.node.Changed(set); return nil })
+	_ = c.node.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error { changed = c.node.Changed(sweepOfTwo); return nil })
 	woken := func() bool {
 		select {
 		case <-changed:
@@ -76,10 +106,10 @@ func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) 
 			return false
 		}
 	}
-	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: second}}); woken() || listed() != 0 {
+	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: secondOfTwo}}); woken() || listed() != 0 {
 		t.Errorf("while a job runs: woken is %v, and %d jobs are listed", woken(), listed())
 	}
-	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: first}}); !woken() || listed() != 2 {
+	if do(&schema.Command{Op: &schema.Command_Cancel{Cancel: firstOfTwo}}); !woken() || listed() != 2 {
 		t.Errorf("at the end: woken is %v, and %d jobs are listed", woken(), listed())
 	}
 }
