@@ -31,6 +31,8 @@ A line is fair because each analyst has only a few of its turns, and so only a f
 
 A client that hears nothing for 2 s hangs up and sends again, which costs the leader two handshakes and leaves the client in doubt. So a request that queues gets signs of life. It gets them only while the log or its line moves, or else a pool with no majority could not be refused in five seconds.
 
+A sign of life gives the client new patience. For a read that went too far: with slow followers, a leader showed life for a second as it lost its majority, and a fault run saw a `status` refused after 5.15 s. So a read gets new patience only once it has stood in line for over 2 s.
+
 ## Waiting clients
 
 | Option | Why, or why not |
@@ -42,6 +44,8 @@ A client that hears nothing for 2 s hangs up and sends again, which costs the le
 
 The budget is 50 reports of one job a second. A set counts as more, by its size. A poll used to build its view twice, and now does so once. New clients also leave out the list of a set's jobs until it ends. The cost is that progress bars move seldom in a crowd, at worst every 30 s.
 
+Someone who may read only some jobs of a set is woken by those jobs. The set's own end came too late for them: 13 s, beside a thousand other waiters.
+
 Each open request also had two timers that fired five times a second, one in the gateway and one in the leader. The gateway's requests now share one, and the leader's are woken by a revocation.
 
 ## A burst of commands
@@ -50,7 +54,7 @@ The first guess was that a burst of submissions fails at the leader. It failed b
 
 - **In the gateway's handshakes.** They queued for up to 5 s, and a command waits for 2 s, so the gateway worked for callers who had gone. Analysts' handshakes now get a quarter of its processor. Beyond that it answers the first message with a TLS alert, which costs no cryptography. Only a client that has asked for this gets it, since one of 0.7.0 would try again at once.
 - **In the gateway's connections to the leader.** It opens four at a time, and the queue for that had no bound. It now refuses beyond 128, or 256 for an address that has few.
-- **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. With only the first two mended, 3,227 of 4,000 submissions from ten programs were still refused. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
+- **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. With only the first two mended, 3,227 of 4,000 submissions from ten programs were still refused. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy, unless it has since said that it has no leader. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
 
 A gateway cannot see into a tunnel, so it is fair between addresses, and not between analysts. Behind a reverse proxy, a flood delays everybody.
 
