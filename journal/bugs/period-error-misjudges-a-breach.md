@@ -28,6 +28,8 @@ It mends few, and the error of the cells that was passed fell from 13,530 to 1,6
 - Elsewhere the error takes in a change of chance by the measured factor, held between 1.25 and 2.
 - If that spans more than a threefold loss, the study gives the two ends and no figure, as it does for a wall that it cannot judge.
 
+Such a period at first lost its 90% range too, so that the leap's two ends passed for all of its doubt. And a `precision` still gave its figure. Now the range stays, and the precision leaves it out.
+
 The eight dikes share one site, and the factors were chosen on it.
 
 **Cost.** A study with levees that fail may lose a figure or two. Periods just past a leap have wider errors.

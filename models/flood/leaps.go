@@ -82,10 +82,14 @@ func (e *cellErrors) leapAt(period int) *Leap {
 	return nil
 }
 
-// MarshalJSON gives a loss that leaps no figure, so that no script takes one end of the leap for it.
+// MarshalJSON gives a loss that leaps no figure, so that no script takes one end of the leap for it. Its range stays, and may be far wider than the leap.
 func (l PeriodLoss) MarshalJSON() ([]byte, error) {
 	if l.Leap != nil {
-		return json.Marshal(map[string]any{"return_period": l.ReturnPeriod, "leap": l.Leap})
+		return json.Marshal(struct {
+			ReturnPeriod int    `json:"return_period"`
+			Leap         *Leap  `json:"leap"`
+			Range        *Range `json:"range,omitempty"`
+		}{l.ReturnPeriod, l.Leap, l.Range})
 	}
 	type plain PeriodLoss
 	return json.Marshal(plain(l))

@@ -42,7 +42,7 @@ func precisionOf(share float64, scenarios []Scenario) *Precision {
 	}
 	add("the average annual loss", baseline.AverageAnnualLoss, baseline.StandardError, false)
 	for _, loss := range baseline.Losses {
-		if loss.ReturnPeriod == precisePeriod {
+		if loss.ReturnPeriod == precisePeriod && loss.Leap == nil {
 			add(fmt.Sprintf("the %d-year loss", precisePeriod), loss.Loss, loss.StandardError, true)
 		}
 	}

@@ -149,3 +149,10 @@ func TestPrecisionCoversEachFigureOrSaysThatItDoesNot(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPrecisionIsClaimedForALossThatTheStudyCannotTell(t *testing.T) {
+	baseline := Scenario{AverageAnnualLoss: 10, Losses: []PeriodLoss{{ReturnPeriod: 100, Loss: 500, Leap: &Leap{Low: 100, High: 900}}}}
+	if figures := precisionOf(0.02, []Scenario{baseline}).Figures; len(figures) != 1 || figures[0].Value != 10 {
+		t.Errorf("it gives %+v", figures)
+	}
+}

@@ -272,3 +272,21 @@ func TestTheErrorsOnAScenariosCardAreThoseOfItsResults(t *testing.T) {
 		t.Errorf("the card says %q, and the errors are %+v", card, *e)
 	}
 }
+
+func TestALossThatLeapsKeepsItsRange(t *testing.T) {
+	t.Parallel()
+	results := run(t, brook.Mapped("depth"))
+	loss := &results.Scenarios[0].Losses[0]
+	loss.Leap, loss.Range = &flood.Leap{Low: 200, High: 700}, &flood.Range{Low: 111, High: 999}
+	file := write(t, results)
+	var saved flood.Results
+	if err := json.Unmarshal([]byte(file(report.ResultsFile)), &saved); err != nil {
+		t.Fatal(err)
+	}
+	if got := saved.Scenarios[0].Losses[0]; got.Loss != 0 || got.Leap == nil || got.Range == nil || *got.Range != *loss.Range {
+		t.Errorf("the results have %+v", got)
+	}
+	if page := file(report.PageFile); !strings.Contains(page, "$200 to $700") || !strings.Contains(page, "90% range: $111 to $999") {
+		t.Error("the page lacks the leap or the range")
+	}
+}
