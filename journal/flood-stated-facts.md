@@ -35,7 +35,10 @@ Only the last was built. The loader goes on past a missing fact with a stand-in,
 - **A `val_cont` of 0 means no contents**, whatever the curve is of. Three of Muncie's houses have that.
 - **Two keys name the datums**, so that the analyst looks up each. One key for both would be copied from the terrain.
 - **`unchecked = true` waives the check and the datums**, since many places have no gauge or survey. The shipped studies use it: Muncie's crests are assumed, and its roughness was fitted to the only levels that there are.
-- **A point on every tile is not required.** Listed tiles are already compared along their joins, and a county has thousands.
+- **A survey needs five cells of the channel and five of crests.** One of each was at first enough. But a smoothed Muncie lies too far from only 86 of its 179 crests and 28 of its 60 beds, so 28% of such surveys passed it. About one in 600 random surveys of ten points does.
+- **It needs a point on every listed tile.** Tiles are also compared along their joins, but two banks meet at the water, where a height near 0 is the same in every unit.
+- **Maps of levels check their terrain by the buildings' own grounds**, since they read it only at the buildings, where smoothing does little. They at first had no check, and their headline did not say so.
+- **A refusal offers no basis for all curves if some are of the type `RES1`.** It at first showed `contents_percent_of = "contents"` for the curves that 0.7.0 wrote, and whoever typed that kept the wrong loss.
 
 ## Errors with one owner
 

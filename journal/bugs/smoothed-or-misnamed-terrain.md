@@ -15,8 +15,8 @@ I also counted the buildings that are damaged in over half of all years. Of Munc
 - A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.
 - The outflow's slope could be compared with the bed's. But it is an energy slope that is often fitted, and a factor of three is usual.
 
-**Fix.** It takes a fact from outside the grid, and a study must now [give one](../flood-stated-facts.md): a survey with points in the channel and on crests, an observed flood, or a gauge's rating. Both terrains are then refused. A study with none is refused too, unless it says `unchecked = true`, and its headline then leads with that.
+**Fix.** It takes a fact from outside the grid, and a study must now [give one](../flood-stated-facts.md): a survey with points in the channel and on crests, an observed flood, or a gauge's rating. Both terrains are then refused by a survey, and by levels all along the river. A study with none is refused too, unless it says `unchecked = true`, and its headline then leads with that.
 
-**Cost.** Every earlier study needs a line. A check is only as good as its points: one observed level may be off by 0.6 m, and smoothing raised Muncie's river by 0.41 m.
+**Cost.** Every earlier study needs a line. A check is only as good as its points, and [river levels alone often pass a smoothed terrain](river-levels-pass-a-smoothed-terrain.md).
 
 **Tests.** `TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed`, `TestAGaugesRatingChecksTheTerrain` and `TestOneRefusalShowsEveryLineThatAStudyLacks`.

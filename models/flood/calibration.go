@@ -25,6 +25,8 @@ type Calibration struct {
 	Unit   string `json:"unit"`
 	Survey *Fit   `json:"survey,omitempty"`
 	Floods []Fit  `json:"floods,omitempty"`
+	// OnlyLevels says that no survey checks the terrain. See journal/bugs/river-levels-pass-a-smoothed-terrain.md.
+	OnlyLevels bool `json:"only_levels,omitempty"`
 }
 
 // Fit is one observed flood or a gauge's rating as the solver gives it, or the terrain at the surveyed points.
@@ -55,7 +57,7 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	for _, observation := range s.Observed {
 		floods = append(floods, observation.Floods...)
 	}
-	c, jobs := &Calibration{Unit: s.Height.Name}, make([]*Job, len(floods))
+	c, jobs := &Calibration{Unit: s.Height.Name, OnlyLevels: len(floods) > 0 && !s.SurveyIsACheck}, make([]*Job, len(floods))
 	if len(s.Surveyed) > 0 {
 		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed)), slices.Repeat([]float64{hydro.Wall}, len(s.Surveyed))))
 	}
@@ -107,7 +109,7 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 // leavesUnchecked reports whether the study relied on observed floods to check its terrain, and none of their points is wet.
 func (c *Calibration) leavesUnchecked(s *study.Study) bool {
 	isWet := func(r Reading) bool { return r.Depth > 0 }
-	return len(s.Observed) > 0 && !s.SurveyShowsRelief() && !slices.ContainsFunc(c.Floods, func(f Fit) bool { return slices.ContainsFunc(f.Readings, isWet) })
+	return len(s.Observed) > 0 && !s.SurveyIsACheck && !slices.ContainsFunc(c.Floods, func(f Fit) bool { return slices.ContainsFunc(f.Readings, isWet) })
 }
 
 func readingAt(point study.Point, ground, depth, nearest float64) Reading {

@@ -57,51 +57,68 @@ func TestAnObservedFloodIsReadAsFloodSolveReadsIt(t *testing.T) {
 	}
 }
 
-// The levels of HEC-RAS stand in for high-water marks, and the levees' own cells for a survey of their crests.
+func readText(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// muncieToCheck returns Muncie without its buildings' own grounds or its leave to go unchecked, and its terrain.
+func muncieToCheck(t *testing.T) (brook.Site, *grid.Grid) {
+	site := brook.Site{}
+	for _, name := range []string{muncie.StudyFile, "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc"} {
+		site[name] = readText(t, filepath.Join("muncie/data", name))
+	}
+	g, _ := grid.Parse("", []byte(site["terrain.asc"]))
+	return site.Replace("buildings.csv", "ground_ft", "unread").Replace(muncie.StudyFile, study.UncheckedLine, ""), g
+}
+
+// smoothed gives each cell the mean of itself and the eight around it.
+func smoothed(g *grid.Grid) func(column, row int) float64 {
+	return func(column, row int) float64 {
+		var sum, count float64
+		for i := range 9 {
+			if value := g.At(column-1+i%3, row-1+i/3); !math.IsNaN(value) {
+				sum, count = sum+value, count+1
+			}
+		}
+		return sum/count + 0*g.At(column, row)
+	}
+}
+
+func terrainText(g *grid.Grid, height func(column, row int) float64) string {
+	var text bytes.Buffer
+	_ = grid.Field{Frame: g.Frame, At: func(cell int) float64 { return height(cell%g.Columns, cell/g.Columns) }}.Write(&text) // a buffer takes anything
+	return text.String()
+}
+
+// The levels of HEC-RAS stand in for high-water marks, its beds for a survey of the channel, and the levees' own cells for one of their crests.
 func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 	t.Parallel()
 	tier.Numerical(t)
-	read := func(path string) string {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return string(text)
-	}
-	site := brook.Site{"marks.csv": read("muncie/testdata/ras_sections.csv")}
-	for _, name := range []string{muncie.StudyFile, "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc"} {
-		site[name] = read(filepath.Join("muncie/data", name))
-	}
-	g, _ := grid.Parse("", []byte(site.Replace("buildings.csv", "ground_ft", "unread")["terrain.asc"]))
-	site["crests.csv"] = "x,y,ground_ft\n"
-	for i, line := range strings.Split(strings.TrimSpace(read("muncie/data/levees.csv")), "\n")[1:] {
+	site, g := muncieToCheck(t)
+	site["marks.csv"], site["crests.csv"] = readText(t, "muncie/testdata/ras_sections.csv"), "x,y,ground_ft,feature\n"
+	for i, line := range strings.Split(strings.TrimSpace(readText(t, "muncie/data/levees.csv")), "\n")[1:] {
 		var x, y float64
 		if _, err := fmt.Sscan(strings.Join(strings.Split(line, ",")[1:], " "), &x, &y); err != nil {
 			t.Fatal(err)
 		}
 		if column, row, _ := g.Locate(x, y); i%10 == 0 {
-			site.Append("crests.csv", fmt.Sprintf("%v,%v,%v\n", x, y, g.At(column, row)))
+			site.Append("crests.csv", fmt.Sprintf("%v,%v,%v,crest\n", x, y, g.At(column, row)))
 		}
 	}
-	site["crests.csv"] = strings.ReplaceAll(site["crests.csv"], "\n", ",crest\n")
-	site.Replace("crests.csv", "crest", "feature").Append("crests.csv", "413551.8,1800245.9,936.99,channel\n")
-	plain := strings.Replace(site[muncie.StudyFile], study.UncheckedLine, "", 1)
+	for _, line := range strings.Split(site["marks.csv"], "\n")[1:6] {
+		site.Append("crests.csv", strings.Join(strings.Split(line, ",")[2:5], ",")+",channel\n")
+	}
+	plain := site[muncie.StudyFile]
 	for name, height := range map[string]func(column, row int) float64{
 		"sound":     g.At,
 		"in metres": func(column, row int) float64 { return 0.3048 * g.At(column, row) },
-		"smoothed": func(column, row int) (sum float64) {
-			count := 0.0
-			for i := range 9 {
-				if value := g.At(column-1+i%3, row-1+i/3); !math.IsNaN(value) {
-					sum, count = sum+value, count+1
-				}
-			}
-			return sum/count + 0*g.At(column, row)
-		},
+		"smoothed":  smoothed(g),
 	} {
-		var terrain bytes.Buffer
-		_ = grid.Field{Frame: g.Frame, At: func(cell int) float64 { return height(cell%g.Columns, cell/g.Columns) }}.Write(&terrain) // a buffer takes anything
-		site["terrain.asc"] = terrain.String()
+		site["terrain.asc"] = terrainText(g, height)
 		for want, text := range map[string]string{
 			"crests.csv:":           strings.Replace(plain, "[terrain]", "[terrain]\nsurvey = 'crests.csv'", 1),
 			"contradicts the study": plain + "[[observed]]\nsize = 10000\npoints = 'marks.csv'\ncolumn = 'wse_10000'\n",

@@ -53,6 +53,9 @@ func describeObserved(c *flood.Calibration) string {
 	if dry > 0 {
 		text += fmt.Sprintf(" The model leaves %s of those points dry.", count(dry))
 	}
+	if c.OnlyLevels {
+		text += " No survey confirms its banks and levees: a terrain whose crests were smoothed away can fit such levels, and give ten times the loss."
+	}
 	return text
 }
 

@@ -46,27 +46,35 @@ func readBases(c *columns) (map[string]basis, error) {
 }
 
 // priceContents gives each building's contents the value that their curve is a percentage of. One with a val_cont of 0 has none to lose.
-func (l *loader) priceContents(*columns) error {
+func (l *loader) priceContents(c *columns) error {
 	f := l.file.Buildings
 	usual, known := basisNamed(f.ContentsPercentOf)
 	if !known {
 		return fmt.Errorf(`buildings.contents_percent_of is %q, but must be "structure" or "contents"`, f.ContentsPercentOf)
 	}
-	unsaid := ""
+	unsaid, hasHouses := "", false
 	for row := range l.Buildings {
 		b, name := &l.baseline.Portfolio.Buildings[row], l.Buildings[row].Occupancy
 		switch own := cmp.Or(l.bases[name], usual); {
 		case b.Contents == 0, b.Contents == b.Structure:
+		case own == ofStructure && b.Structure == 0:
+			return c.Errorf(row, "val_struct is 0, so its contents would lose nothing: the contents curve for %q is a percentage of the structure's value. "+
+				"To price contents alone, give the building a type whose curve is a percentage of theirs", name)
 		case own == ofStructure:
 			b.Contents = b.Structure
 		case own == "":
-			unsaid = cmp.Or(unsaid, name)
+			if isHouse := strings.HasPrefix(strings.ToUpper(name), "RES1"); unsaid == "" || isHouse && !hasHouses {
+				unsaid, hasHouses = name, isHouse
+			}
 		}
 	}
-	if unsaid != "" {
-		l.need(`under [buildings]: contents_percent_of = "contents"`, "%s does not say what the contents curve for %q is a percentage of. "+
-			"The USACE's curves for houses (RES1) are of the structure's value, and most others of the contents'. "+
-			`Give that table a column percent_of, with structure or contents. Or, if all its curves are alike, say which in the study file`, f.Curves, unsaid)
+	const why = "%s does not say what the contents curve for %q is a percentage of. The USACE's curves for houses (RES1) are of the structure's value, and most others of the contents'. "
+	if hasHouses { // one line for all curves would most likely price these too low
+		l.need(fmt.Sprintf("in %s: a column percent_of, with structure or contents for each contents curve", f.Curves),
+			why+"If that table came from flood init, replace it with the one that flood init now writes. Otherwise add", f.Curves, unsaid)
+	} else if unsaid != "" {
+		l.need(`under [buildings]: contents_percent_of = "contents"`,
+			why+"Give that table a column percent_of, with structure or contents. Or, if all its curves are alike, say which in the study file", f.Curves, unsaid)
 	}
 	return nil
 }

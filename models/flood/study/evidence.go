@@ -20,6 +20,8 @@ const (
 	// maxSurveyGap, in metres, is how far a surveyed height may lie beyond those of its cell and the eight around it.
 	// A large cell gets a hundredth of its side too.
 	maxSurveyGap = 0.5
+	// fewestOfAFeature is how many cells of the channel, and of crests, a survey needs. About every second one shows a smoothed Muncie.
+	fewestOfAFeature = 5
 	// maxObservedFloods each cost a job.
 	maxObservedFloods = 20
 )
@@ -71,28 +73,65 @@ func (l *loader) evidence() error {
 		}
 		l.Observed = append(l.Observed, observation)
 	}
-	l.MayBeUnchecked = l.file.Terrain.Unchecked
-	switch {
-	case len(l.Observed) > 0, l.SurveyShowsRelief():
-	case l.MayBeUnchecked:
-		l.Unchecked = append(l.Unchecked, UncheckedHeights)
-	default:
-		survey := "a terrain.survey with points in the channel and on crests"
-		if name := l.file.Terrain.Survey; name != "" {
-			survey = name + " a column feature, which says channel for the points in a channel's bed and crest for those on top of a bank, with some of each"
-		}
-		l.need("under [terrain]: "+UncheckedLine, "Nothing checks the terrain's heights, and one that was smoothed or is in the wrong unit can give ten times the loss. "+
-			"Give %s, or an [[observed]] flood or gauge's rating. Or have the headline say that there is no check", survey)
+	lack := l.surveyLacks()
+	l.MayBeUnchecked, l.SurveyIsACheck = l.file.Terrain.Unchecked, lack == ""
+	if len(l.Observed) == 0 && !l.SurveyIsACheck {
+		l.needCheck(lack + ", or an [[observed]] flood or gauge's rating")
 	}
 	return nil
 }
 
-// SurveyShowsRelief reports whether it has points where smoothing moves a terrain most. On level land, a smoothed one fits as well as the true one.
-func (s *Study) SurveyShowsRelief() bool {
-	has := func(feature string) bool {
-		return slices.ContainsFunc(s.Surveyed, func(p Point) bool { return strings.EqualFold(p.feature, feature) })
+// needCheck is for a terrain whose heights nothing confirms. It takes what would.
+func (l *loader) needCheck(remedy string) {
+	if l.file.Terrain.Unchecked {
+		l.Unchecked = append(l.Unchecked, UncheckedHeights)
+		return
 	}
-	return has("channel") && has("crest")
+	l.need("under [terrain]: "+UncheckedLine, "Nothing checks the terrain's heights, and one that was smoothed or is in the wrong unit can give ten times the loss. "+
+		"Give %s. Or have the headline say that there is no check", remedy)
+}
+
+// surveyLacks says what would make the survey a check of the terrain, or nothing if it is one. It needs points where smoothing moves
+// a terrain most, since on level land a smoothed one fits as well as the true one. And each tile may have a unit of its own.
+func (l *loader) surveyLacks() string {
+	name := l.file.Terrain.Survey
+	if name == "" {
+		return "a terrain.survey with points in the channel and on crests"
+	}
+	cellsOf := func(feature string) int {
+		cells := map[int]bool{}
+		for _, p := range l.Surveyed {
+			if strings.EqualFold(p.feature, feature) {
+				cells[p.Cell] = true
+			}
+		}
+		return len(cells)
+	}
+	if channel, crest := cellsOf("channel"), cellsOf("crest"); min(channel, crest) < fewestOfAFeature {
+		return fmt.Sprintf("%s a column feature that says channel for points in a channel's bed and crest for those on top of a bank, in at least %d cells each (it has %d and %d)",
+			name, fewestOfAFeature, channel, crest)
+	}
+	if tile := l.unsurveyedTile(); tile != "" {
+		return fmt.Sprintf("%s a point on every tile (it has none on %s)", name, tile)
+	}
+	return ""
+}
+
+// unsurveyedTile names one that gives the terrain some heights, and has no surveyed point.
+func (l *loader) unsurveyedTile() string {
+	if l.tileOf == nil {
+		return ""
+	}
+	isSurveyed := make([]bool, len(l.file.Terrain.Tiles))
+	for _, p := range l.Surveyed {
+		isSurveyed[l.tileOf[p.Cell]] = true
+	}
+	for cell, tile := range l.tileOf {
+		if !isSurveyed[tile] && l.baseline.Site.River.Terrain.Bed[cell] < hydro.Wall {
+			return l.file.Terrain.Tiles[tile].File
+		}
+	}
+	return ""
 }
 
 // readHeights reads places that have a height, in a named column or else in one that starts with stem.

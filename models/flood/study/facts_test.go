@@ -44,9 +44,18 @@ func TestOneRefusalShowsEveryLineThatAStudyLacks(t *testing.T) {
 		return under(brook.New(), "[hydraulics]", "roughness = 'n.asc'").
 			Append("n.asc", "ncols 16\nnrows 9\nxllcorner 0\nyllcorner 0\ncellsize 100\nNODATA_value -9999\n"+strings.Repeat("0.03 ", cells-1)+last)
 	}
-	surveyed := func(header, channel, crest string) brook.Site {
-		return under(without(rough(brook.New()), UncheckedLine), "[terrain]", "survey = 's.csv'").
-			Append("s.csv", fmt.Sprintf("x,y,ground_m,%s\n850,450,101.2,%s\n850,550,102.5,%s\n", header, channel, crest))
+	surveyed := func(header, channel, crest string, xs ...int) brook.Site {
+		site := under(without(rough(brook.New()), UncheckedLine), "[terrain]", "survey = 's.csv'").Append("s.csv", "x,y,ground_m,"+header+"\n")
+		for _, x := range xs {
+			bed := 102 - 0.1*float64(x/100)
+			site.Append("s.csv", fmt.Sprintf("%d,450,%v,%s\n%[1]d,550,%[4]v,%[5]s\n", x, bed, channel, bed+1.3, crest))
+		}
+		return site
+	}
+	inTheEast := []int{750, 850, 950, 1050, 1150}
+	relief := func(xs ...int) brook.Site { return surveyed("Feature", "Channel", "crest", xs...) }
+	ofLevels := func(grounds string) brook.Site {
+		return under(under(without(brook.Mapped("level"), UncheckedLine), "[terrain]", "datum = 'ODN'"), "[maps]", "datum = 'ODN'").Replace("buildings.csv", "ground_m", grounds)
 	}
 	dryFirst := without(brook.Mapped("depth"), "damage_begins = 10")
 	dryFirst["10.asc"] = regexp.MustCompile(`(?m)^\d.*$`).ReplaceAllString(dryFirst["10.asc"], "0")
@@ -60,20 +69,44 @@ func TestOneRefusalShowsEveryLineThatAStudyLacks(t *testing.T) {
 			without(brook.New(), UncheckedLine, contents, "duration_hours = 3").Append("study.toml", "[[culvert]]\nends = [[550, 450], [550, 650]]\ndiameter = 1\n"),
 			[]string{"[hydraulics]manning_n", "[hydraulics]duration_hours", "[terrain]unchecked", "[buildings]contents_percent_of"},
 		},
-		"a coast":                         {without(rough(brook.Coast()), UncheckedLine), []string{"[terrain]unchecked", "[terrain]datum", "[sea]datum"}},
-		"maps of levels":                  {without(brook.Mapped("level"), UncheckedLine, "damage_begins = 10"), []string{"[maps]damage_begins", "[terrain]datum", "[maps]datum"}},
-		"a first map that is dry":         {dryFirst, nil},
-		"contents worth their structures": {sameValues, nil},
-		"a whole grid of roughness":       {gridded("0.03"), nil},
-		"such a grid with a gap":          {gridded("-9999"), []string{"[hydraulics]manning_n"}},
-		"a survey of the relief":          {surveyed("Feature", "Channel", "crest"), nil},
-		"a survey with no crest":          {surveyed("feature", "channel", "yard"), []string{"[terrain]unchecked"}},
-		"a survey that names no feature":  {surveyed("note", "a", "b"), []string{"[terrain]unchecked"}},
-		"a gauge":                         {without(rough(brook.New()), UncheckedLine).Append("study.toml", "[[observed]]\npoint = [850, 450]\nrating = [[100, 102]]\n"), nil},
+		"a coast":                            {without(rough(brook.Coast()), UncheckedLine), []string{"[terrain]unchecked", "[terrain]datum", "[sea]datum"}},
+		"maps of levels":                     {without(brook.Mapped("level"), UncheckedLine, "damage_begins = 10"), []string{"[maps]damage_begins", "[terrain]datum", "[maps]datum"}},
+		"a first map that is dry":            {dryFirst, nil},
+		"contents worth their structures":    {sameValues, nil},
+		"a whole grid of roughness":          {gridded("0.03"), nil},
+		"such a grid with a gap":             {gridded("-9999"), []string{"[hydraulics]manning_n"}},
+		"a survey of the relief":             {relief(inTheEast...), nil},
+		"a survey of four cells of each":     {relief(750, 760, 850, 950, 1050), []string{"[terrain]unchecked"}},
+		"a survey of both tiles":             {tiled(relief(650, 750, 850, 950, 1050), 0, same, plainTiles), nil},
+		"a survey of one tile of two":        {tiled(relief(inTheEast...), 0, same, plainTiles), []string{"[terrain]unchecked"}},
+		"levels over the buildings' grounds": {ofLevels("ground_m"), nil},
+		"levels over the terrain alone":      {ofLevels("unread"), []string{"[terrain]unchecked"}},
+		"depths, which need no ground":       {without(brook.Mapped("depth"), UncheckedLine).Replace("buildings.csv", "ground_m", "unread"), nil},
+		"a survey with no crest":             {surveyed("feature", "channel", "yard", inTheEast...), []string{"[terrain]unchecked"}},
+		"a survey that names no feature":     {surveyed("note", "a", "b", inTheEast...), []string{"[terrain]unchecked"}},
+		"a gauge":                            {without(rough(brook.New()), UncheckedLine).Append("study.toml", "[[observed]]\npoint = [850, 450]\nrating = [[100, 102]]\n"), nil},
 	} {
 		if got := lacks(t, c.site); !slices.Equal(got, c.want) {
 			t.Errorf("%s lacks %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+// With that line, the curves that earlier releases wrote would go on pricing houses too low.
+func TestCurvesOfHousesAreNotOfferedOneBasisForAll(t *testing.T) {
+	site := without(brook.New(), `contents_percent_of = "contents"`)
+	for name, text := range site {
+		site[name] = strings.ReplaceAll(text, "SHOP", "RES1-1SNB")
+	}
+	_, err := Load(site.Write(t), nil)
+	if text := fmt.Sprint(err); strings.Contains(text, "contents_percent_of") || !strings.Contains(text, "in curves.csv: a column percent_of") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestMapsOfLevelsSayThatTheTerrainUnderThemIsUnchecked(t *testing.T) {
+	if got := load(t, brook.Mapped("level").Replace("buildings.csv", "ground_m", "unread")).Unchecked; !slices.Contains(got, UncheckedHeights) {
+		t.Errorf("%v are unchecked", got)
 	}
 }
 
@@ -103,15 +136,16 @@ func TestStatedFactsThatCannotBeRightAreRefused(t *testing.T) {
 	}
 	gauge := func(keys string) brook.Site { return brook.New().Append("study.toml", "[[observed]]\n"+keys) }
 	checkRefusals(t, map[string]brook.Site{
-		`row 4: percent_of is "value"`:                       curves("", "value", ""),
-		`row 2: percent_of is "contents", but a structure`:   curves("contents", "", ""),
-		`row 5: percent_of is "val_cont", but an earlier`:    curves("", "Structure", "val_cont"),
-		`contents_percent_of is "both"`:                      edited("study.toml", `"contents"`, `"both"`),
-		"damage_begins is 25, but must lie between 1 and 10": brook.Mapped("depth").Replace("study.toml", "begins = 10", "begins = 25"),
-		"damage_begins goes with maps":                       brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nraise_floors = 1\ndamage_begins = 2"),
-		"a gauge has point = [x, y] and rating":              gauge("point = [850, 450]\nrating = [[100]]"),
-		"in place of size":                                   gauge("point = [850, 450]\nrating = [[100, 102]]\nsize = 5"),
-		"has no terrain under it":                            gauge("point = [-850, 450]\nrating = [[100, 102]]"),
-		"a rating's level is NaN":                            gauge("point = [850, 450]\nrating = [[100, nan]]"),
+		`row 4: percent_of is "value"`:                               curves("", "value", ""),
+		`row 2: percent_of is "contents", but a structure`:           curves("contents", "", ""),
+		`row 5: percent_of is "val_cont", but an earlier`:            curves("", "Structure", "val_cont"),
+		"row 2: val_struct is 0, so its contents would lose nothing": edited("study.toml", `"contents"`, `"structure"`).Replace("buildings.csv", "100000.25", "0"),
+		`contents_percent_of is "both"`:                              edited("study.toml", `"contents"`, `"both"`),
+		"damage_begins is 25, but must lie between 1 and 10":         brook.Mapped("depth").Replace("study.toml", "begins = 10", "begins = 25"),
+		"damage_begins goes with maps":                               brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nraise_floors = 1\ndamage_begins = 2"),
+		"a gauge has point = [x, y] and rating":                      gauge("point = [850, 450]\nrating = [[100]]"),
+		"in place of size":                                           gauge("point = [850, 450]\nrating = [[100, 102]]\nsize = 5"),
+		"has no terrain under it":                                    gauge("point = [-850, 450]\nrating = [[100, 102]]"),
+		"a rating's level is NaN":                                    gauge("point = [850, 450]\nrating = [[100, nan]]"),
 	})
 }

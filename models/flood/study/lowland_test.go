@@ -15,8 +15,19 @@ import (
 
 // Two surveys of a Muncie that is 900 ft lower: east of its middle, and in it.
 const (
-	besideTheTile = "x,y,ground_ft,feature\n413551.8,1800245.9,36.99,channel\n412180,1801220,51.26,crest\n"
-	onTheTile     = besideTheTile + "409056.5,1802749.0,44.62,\n"
+	besideTheTile = `x,y,ground_ft,feature
+413551.8,1800245.9,36.99,channel
+413347.7,1800297.0,37.78,channel
+413243.8,1800346.3,37.78,channel
+413112.2,1800444.0,41.39,channel
+413000.3,1800600.2,40.73,channel
+412180,1801220,51.26,crest
+412100,1801300,49.49,crest
+412020,1801380,49.47,crest
+411940,1801460,49.45,crest
+411860,1801540,49.40,crest
+`
+	onTheTile = besideTheTile + "409056.5,1802749.0,44.62,\n"
 )
 
 // lowland loads such a Muncie, without its buildings' own grounds. The heights of a tile in its middle are multiplied by a factor.

@@ -46,8 +46,15 @@ func (l *loader) sampleTerrain(r *grid.Raster, unit Unit) error {
 		overview[cell] = orElse(bed, hydro.Wall)
 	}
 	l.baseline.Site.River.Terrain.Bed = overview
+	own := 0
 	for row, ground := range l.grounds.metres {
-		l.grounds.metres[row] = orElse(ground, beds[row])
+		if l.grounds.metres[row] = orElse(ground, beds[row]); !math.IsNaN(ground) {
+			own++
+		}
+	}
+	// Only the ground at the buildings counts here, which smoothing hardly moves. So enough of their own are a check.
+	if own < len(l.grounds.metres) && own <= fewGrounds {
+		l.needCheck(fmt.Sprintf("the buildings a column ground_ft or ground_m, for all or for over %d of them", fewGrounds))
 	}
 	return nil
 }

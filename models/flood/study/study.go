@@ -81,6 +81,7 @@ type Study struct {
 	Surveyed            []Point
 	Observed            []Observation
 	Unread              []Unread
+	SurveyIsACheck      bool     // of the terrain, by itself
 	MayBeUnchecked      bool     // by the study file
 	Unchecked           []string // what is so, such as UncheckedHeights
 	Sources             []Source // the study file first
@@ -116,6 +117,7 @@ type loader struct {
 	hours     []float64 // of its rows
 	baseline  Scenario
 	missing   []missingFact
+	tileOf    []uint16         // for each cell, if the terrain is of tiles
 	bases     map[string]basis // of the curves of contents
 	built     *walls.Layout    // the levees of the scenario that is being read, if it has any
 }

@@ -64,7 +64,7 @@ func (l *loader) baselineTerrain(unit Unit, use func(*grid.Raster) error) error 
 		}
 	}
 	whole := m.whole.Raster()
-	whole.System = m.system
+	whole.System, l.tileOf = m.system, m.sources
 	if err := use(whole); err != nil {
 		return fmt.Errorf("terrain.tiles: %w", err)
 	}
