@@ -359,6 +359,10 @@ func (l *life) control(j *ledger.Job, shard uint64) {
 		return &schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: target, Fields: []string{field}, Settings: settings}}}
 	}
 	remove := &schema.Command{Op: &schema.Command_Delete{Delete: target}}
+	if target == l.set && l.ledger.RulesVersion() >= 7 { // by the shard, so that the listed seeds keep their draws
+		runs := []schema.Runs{schema.Runs_RUNS_ALL, schema.Runs_RUNS_EARLIER, schema.Runs_RUNS_ALL, schema.Runs_RUNS_LATEST}[shard%4]
+		remove.Op = &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: target, Runs: runs}}
+	}
 	stop := &schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: j.ID(), NewId: l.newID(), Shards: length}}}
 	command := oneOf(l.random, remove, remove, remove, remove, stop, stop,
 		&schema.Command{Op: &schema.Command_Seal{Seal: target}},

@@ -145,9 +145,8 @@ func (l *life) offerWithKernel(place, seed string, shards uint64, changes ...fun
 
 func (l *life) beginRun(kind schema.SetKind, s *ledger.Set) {
 	if kind == sweep && s != nil { // which has only one run
-		_ = l.cancel(l.set)
-		l.asked = &schema.Command{Op: &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: l.set}}}
-		l.apply(l.asked)
+		_, _ = l.cancel(l.set), l.remove(l.set)
+		l.asked = &schema.Command{Op: &schema.Command_Delete{Delete: l.set}}
 		return
 	}
 	random := l.random

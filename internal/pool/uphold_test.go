@@ -100,3 +100,53 @@ func (l *life) tryToUphold(j *ledger.Job) {
 	}
 	vouch(false)
 }
+
+func TestAnUpheldSealIsDisputedAgainWithTheJobThatUpheldIt(t *testing.T) {
+	const dissent = "vote eve 0 wrong drawn owners=4\nvote mal 0 wrong drawn owners=4\n"
+	s := scriptOf(t, "trusted ann bob eve mal\nsubmit 1\nvote ann 0 right\nvote bob 0 right drawn\nfinish\n"+dissent+
+		"trusted cy\nvouch cy\nsubmit 1 vouched\nvote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn\nfinish")
+	if err := s.uphold(1); err != nil {
+		t.Fatal(err)
+	}
+	if s.reload(); s.apply(&schema.Command{Op: &schema.Command_Delete{Delete: 2}}).Err == nil {
+		t.Fatal("the only evidence for the seal was deleted")
+	}
+	s.steps("ban cy\nban ann\nban bob\nrecount\njob 2\n" + dissent)
+	if s.ledger.Job(2).Dispute() == nil {
+		t.Fatal("the vouched job is not disputed")
+	}
+	if s.reload(); s.ledger.Job(1).Dispute() == nil {
+		t.Error("the seal stands, though the only evidence for it is disputed")
+	}
+	if s.uphold(1) == nil {
+		t.Error("the disputed job has upheld it again")
+	}
+	s.checkBooks()
+}
+
+func TestAStudyThatTwoCopiesBeganAtOnceIsNotDeletedUnasked(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Places: 1})
+	r.open(&schema.Set{Kind: study, Places: 1})
+	r.mustComplete(r.add("years", "the original's", 2), "loss")
+	r.mustComplete(r.add("years", "the clone's", 2), "other loss")
+	if err := r.remove(r.set); err == nil || !strings.Contains(err.Error(), "--runs") {
+		t.Errorf("naming no runs gave %v", err)
+	}
+}
+
+func TestAScreenedRunIsDeletedThoughItsJobsRestOnEachOther(t *testing.T) {
+	for _, runs := range []schema.Runs{schema.Runs_RUNS_EARLIER, schema.Runs_RUNS_LATEST} {
+		r := newSetRig(t)
+		for _, seed := range []string{"a", "b"} {
+			r.open(&schema.Set{Kind: study, Places: 2, Assurance: screening})
+			floods := r.mustComplete(r.add("floods", seed, 2), "water"+seed)
+			r.mustComplete(r.add("years", seed+"2", 2, reading(floods, "water"+seed)), "loss"+seed)
+		}
+		r.does(r.apply(&schema.Command{Op: &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: r.set, Runs: runs}}}).Err)
+		if left := len(r.ledger.Set(r.set).Jobs()); left != 2 {
+			t.Errorf("%v left %d jobs", runs, left)
+		}
+		r.checkBooks()
+	}
+}

@@ -23,5 +23,5 @@
 
 **What that left.** A clone still passes for its original in a container, on macOS and Windows, and on a machine with the original's name and id. No rule can mend the last. All that the program can read there is what it would read in the original after a restart. So it must do the same in both, and the original must keep its set. To part such a clone from its original, delete each `set.key` in its results folder before you run it.
 
-**Second fix** (`ledger/setdeletion.go`). That clones look alike does not mean that a deletion must take both. The pool now refuses to delete a study with jobs of several runs, until the analyst says which: all, those that the latest run does not use, or those that it added. The last two never take a job that the other side has used.
+**Second fix** (`ledger/setdeletion.go`). That clones look alike does not mean that a deletion must take both. The pool now refuses to delete a study that has had several runs, until the analyst says which: all, those that the latest run does not use, or those that it added. The last two never take a job that the other side has used, unless the two ran at the same time: jobs do not say which run submitted them.
 It costs one more word whenever a study was run twice. `TestDeletingAStudyTakesOnlyTheRunsThatAreNamed`, in `internal/pool`, fails without it.

@@ -96,7 +96,7 @@ func (l *Ledger) checkCancellation(id uint64, actor string) (err error) {
 	}
 	for _, j := range jobs {
 		if err == nil && j != nil && j.Unfinished() {
-			err = l.checkWaiters(j, s)
+			err = l.checkWaiters(j, func(other *Job) bool { return s != nil && l.SetOf(other) == s })
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -17,7 +18,7 @@ func (l *Ledger) delete(j *Job) error {
 	if j.Running() {
 		return refuse("job %s is running: cancel it first", JobName(j.ID()))
 	}
-	if err := l.checkDeletion(j, nil); err != nil {
+	if err := l.checkDeletion(j, func(*Job) bool { return false }); err != nil {
 		return err
 	}
 	if l.RulesVersion() < 2 {
@@ -31,11 +32,11 @@ func (l *Ledger) delete(j *Job) error {
 	return nil
 }
 
-// checkDeletion refuses to take a job from one that still needs it, unless that goes too as a member of a set.
-func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
+// checkDeletion refuses to take a job from one that still needs it, unless that goes too.
+func (book *jobBook) checkDeletion(j *Job, goesToo func(*Job) bool) error {
 	for _, reader := range book.readersOf(j) {
 		switch {
-		case !reader.keepsItsBlocks() || deleted != nil && book.SetOf(reader) == deleted:
+		case !reader.keepsItsBlocks() || goesToo(reader):
 		case reader.FirstShardsKept() && book.RulesVersion() < 6, reader.Deleted() && book.RulesVersion() >= 6:
 		case reader.record.Order.Extends == j.ID() && reader.FirstShardsKept():
 			return refuse("job %s extends job %s, and has kept its first shards: stop or delete it first", JobName(reader.ID()), JobName(j.ID()))
@@ -46,7 +47,7 @@ func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 			return refuse("job %s waits for job %s to be sealed: cancel it first", JobName(reader.ID()), JobName(j.ID()))
 		}
 	}
-	return book.checkWaiters(j, deleted)
+	return cmp.Or(book.checkWaiters(j, goesToo), book.checkUpholdsNone(j, goesToo))
 }
 
 func (l *Ledger) deleteAll(jobs []*Job) {
@@ -163,7 +164,7 @@ func (book *jobBook) bury(j *Job) {
 		Order:    &schema.Order{Id: j.ID(), Analyst: was.Order.Analyst, Key: was.Order.Key, Extends: was.Order.Extends, RestsOn: was.Order.RestsOn},
 		Settings: &schema.Settings{},
 		Serial:   was.Serial, State: schema.State_STATE_DELETED, Ended: was.Ended, VotesDropped: true,
-		Dispute: was.Dispute, FormerReport: was.FormerReport, GroupOfSet: was.GroupOfSet, FormerSet: was.FormerSet,
+		Dispute: was.Dispute, UpheldBy: was.UpheldBy, FormerReport: was.FormerReport, GroupOfSet: was.GroupOfSet, FormerSet: was.FormerSet,
 	}
 	if book.RulesVersion() >= 5 {
 		j.record.Order.Group = was.Order.Group // which a later reader of its export must keep to

@@ -108,11 +108,12 @@ func spanOfVerdict(v *schema.Verdict) reduce.Block {
 }
 
 func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
+	var spreadTo []*Job
 	for _, marked := range append(book.dependantsOf(j), j) {
 		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
 			continue
 		}
-		marked.record.Dispute = verdict
+		marked.record.Dispute, spreadTo = verdict, append(spreadTo, marked)
 		book.disputed, book.newDispute = enlist(book.disputed, marked), true
 		book.announce(marked)
 		book.endChallenges(marked)
@@ -122,6 +123,9 @@ func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
 		if book.RulesVersion() >= 2 {
 			book.auditDispute(marked)
 		}
+	}
+	for _, marked := range spreadTo {
+		book.disputeUpheld(marked)
 	}
 }
 

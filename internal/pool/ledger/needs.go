@@ -84,11 +84,11 @@ func (c *clerk) hasDroppedItsFiles(j *Job) bool {
 }
 
 // checkWaiters refuses to cancel or delete a job while another of its analyst's could then never end, or never be sealed.
-// The members of a set that goes as a whole do not count.
+// Those that go with it do not count.
 //
 // A colleague's job does not count either, or anybody who may read a job could keep its analyst from ending it.
 // That one fails, and keeps its first shards: see [valueBook.strand].
-func (book *jobBook) checkWaiters(j *Job, going *Set) error {
+func (book *jobBook) checkWaiters(j *Job, goesToo func(*Job) bool) error {
 	if j.hasBeenSealed() || j.neverSeals() || book.RulesVersion() < 6 {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (book *jobBook) checkWaiters(j *Job, going *Set) error {
 		maySeal := other.Screening() && (!other.Spoilt() || other.FirstShardsKept()) && book.checkSealable(order) == nil
 		switch {
 		case !waits && !maySeal || order.Analyst != j.record.Order.Analyst || order.Mends != 0:
-		case going != nil && book.SetOf(other) == going || book.checkStranded(other) != nil:
+		case goesToo(other) || book.checkStranded(other) != nil:
 		case j.Unfinished() && other.Blank(): // it has nothing to lose by a cancellation
 		case !waits:
 			return refuse("job %s could never be sealed without job %s: seal or delete it first", JobName(other.ID()), JobName(j.ID()))

@@ -7,32 +7,28 @@ import (
 )
 
 // A study's folder on a cloned disk cannot be told from its original, so two people's runs may be in one set.
-// Only the analyst knows. So a study that has jobs of several runs is deleted only as they say.
+// Only the analyst knows. So a study that has had several runs is deleted only as they say.
 
 func (l *Ledger) deleteSet(s *Set) error {
-	if l.RulesVersion() >= 7 && len(s.record.EarlierRuns) > 0 && slices.ContainsFunc(s.jobs, s.predatesLatestRun) {
+	if l.RulesVersion() >= 7 && s.record.Kind == schema.SetKind_SET_KIND_STUDY && len(s.record.EarlierRuns) > 0 && len(s.jobs) > 0 {
 		return refuse("%s has been run more than once, perhaps from a copy of its folder. Say what to delete: "+
 			"`--runs all`, `--runs earlier` for the jobs that its latest run does not use, or `--runs latest` for those that it added", s.name())
 	}
 	return l.deleteRuns(s, schema.Runs_RUNS_ALL)
 }
 
-func (s *Set) predatesLatestRun(j *Job) bool { return j.LogIndex() < s.record.Began }
-
 func (l *Ledger) deleteRuns(s *Set, runs schema.Runs) error {
-	jobs := slices.DeleteFunc(slices.Clone(s.jobs), func(j *Job) bool {
-		isEarlier := s.predatesLatestRun(j)
-		return runs == schema.Runs_RUNS_LATEST && isEarlier || runs == schema.Runs_RUNS_EARLIER && (!isEarlier || s.inLatestRun(j))
-	})
-	var whole *Set
-	if len(jobs) == len(s.jobs) {
-		whole = s
+	goes := func(j *Job) bool {
+		isEarlier := j.LogIndex() < s.record.Began
+		stays := runs == schema.Runs_RUNS_LATEST && isEarlier || runs == schema.Runs_RUNS_EARLIER && (!isEarlier || s.inLatestRun(j))
+		return l.SetOf(j) == s && !stays
 	}
+	jobs := slices.DeleteFunc(slices.Clone(s.jobs), func(j *Job) bool { return !goes(j) })
 	for _, j := range jobs {
 		if j.Running() {
 			return refuse("%s is running: cancel it first", s.name())
 		}
-		if err := l.checkDeletion(j, whole); err != nil {
+		if err := l.checkDeletion(j, goes); err != nil {
 			return err
 		}
 	}

@@ -23,23 +23,59 @@ func (l *Ledger) uphold(id uint64) error {
 			return refuse("job %s rests on job %s, which is disputed: uphold that first", JobName(id), JobName(source))
 		}
 	}
-	if !l.hasVouchedTwin(j) {
+	twin := l.vouchedTwin(j)
+	if twin == nil {
 		return refuse("no job with vouched = true has sealed the result of job %s since its dispute: have its analyst submit the same job file with that line", JobName(id))
 	}
 	l.saveJob(j)
 	l.dropVotes(j) // or the dissenters' would dispute it again
 	l.needingLess = append(l.needingLess, j)
 	origin, reason := j.Dispute().Job, "a vouched job has sealed the result of job "+JobName(id)+" again"
-	j.record.Contradictions = nil
+	j.record.Contradictions, j.record.UpheldBy = nil, twin.ID()
 	l.liftDispute(j, reason)
 	l.vindicate(l.dependantsOf(j), origin, reason)
 	return nil
 }
 
-// hasVouchedTwin passes over extensions, which have not run their first shards.
-func (book *jobBook) hasVouchedTwin(j *Job) bool {
-	return slices.ContainsFunc(book.twinsOf(contract.Hash(j.Result().Hash)), func(twin *Job) bool {
+// vouchedTwin returns nil if there is none. It passes over extensions, which have not run their first shards.
+func (book *jobBook) vouchedTwin(j *Job) *Job {
+	for _, twin := range book.twinsOf(contract.Hash(j.Result().Hash)) {
 		order := twin.record.Order
-		return twin.Sealed() && order.Vouched && order.Extends == 0 && twin.LogIndex() > j.Dispute().Index && twin.Dispute() == nil && !twin.inDoubt()
-	})
+		if twin.Sealed() && !twin.Deleted() && order.Vouched && order.Extends == 0 && twin.LogIndex() > j.Dispute().Index && twin.Dispute() == nil && !twin.inDoubt() {
+			return twin
+		}
+	}
+	return nil
+}
+
+// jobsUpheldBy returns those whose seals rest on a twin's votes, since they have dropped their own.
+func (book *jobBook) jobsUpheldBy(twin *Job) []*Job {
+	if book.RulesVersion() < 7 || !twin.hasBeenSealed() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(book.twinsOf(contract.Hash(twin.Result().Hash))), func(j *Job) bool { return j.record.UpheldBy != twin.ID() })
+}
+
+// disputeUpheld is for a twin that has just been disputed. Each job that it has upheld gets a dispute of its own, which only another twin can lift.
+func (book *jobBook) disputeUpheld(twin *Job) {
+	for _, j := range book.jobsUpheldBy(twin) {
+		verdict := twin.Dispute().CloneVT()
+		verdict.Job, j.record.UpheldBy = j.ID(), 0
+		book.saveJob(j)
+		if j.Dispute() == nil {
+			book.spreadDispute(j, verdict)
+		} else if !j.isContradicted() {
+			j.record.Dispute = verdict
+		}
+	}
+}
+
+// checkUpholdsNone keeps the evidence for an upheld seal, or no catch would ever recheck that. As in [jobBook.checkWaiters], a colleague's job holds nobody up.
+func (book *jobBook) checkUpholdsNone(twin *Job, goesToo func(*Job) bool) error {
+	for _, j := range book.jobsUpheldBy(twin) {
+		if !j.Deleted() && !goesToo(j) && j.record.Order.Analyst == twin.record.Order.Analyst {
+			return refuse("job %s upholds the seal of job %s: delete that first", JobName(twin.ID()), JobName(j.ID()))
+		}
+	}
+	return nil
 }

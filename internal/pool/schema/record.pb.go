@@ -3637,6 +3637,8 @@ type Job struct {
 	UntriedShards uint64 `protobuf:"varint,421,opt,name=untried_shards,json=untriedShards,proto3" json:"untried_shards,omitempty"`
 	// The blocks behind its own dispute, while that can be lifted.
 	Contradictions *Contradictions `protobuf:"bytes,430,opt,name=contradictions,proto3" json:"contradictions,omitempty"`
+	// From version 7 on: the vouched job on whose seal an operator has lifted its dispute.
+	UpheldBy uint64 `protobuf:"fixed64,941,opt,name=upheld_by,json=upheldBy,proto3" json:"upheld_by,omitempty"`
 	// Version 4 has archived it, and did not note which blocks rest on two votes.
 	PairsUnknown bool `protobuf:"varint,431,opt,name=pairs_unknown,json=pairsUnknown,proto3" json:"pairs_unknown,omitempty"`
 	// A machine that had been right has been outvoted in it, so its seal is owed fourth votes.
@@ -4073,6 +4075,13 @@ func (x *Job) GetContradictions() *Contradictions {
 		return x.Contradictions
 	}
 	return nil
+}
+
+func (x *Job) GetUpheldBy() uint64 {
+	if x != nil {
+		return x.UpheldBy
+	}
+	return 0
 }
 
 func (x *Job) GetPairsUnknown() bool {
@@ -6095,7 +6104,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x8a\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xa8\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6159,7 +6168,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x12(\n" +
 	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\x12&\n" +
 	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x12H\n" +
-	"\x0econtradictions\x18\xae\x03 \x01(\v2\x1f.tidepool.schema.ContradictionsR\x0econtradictions\x12$\n" +
+	"\x0econtradictions\x18\xae\x03 \x01(\v2\x1f.tidepool.schema.ContradictionsR\x0econtradictions\x12\x1c\n" +
+	"\tupheld_by\x18\xad\a \x01(\x06R\bupheldBy\x12$\n" +
 	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
 	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x12,\n" +
 	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x120\n" +

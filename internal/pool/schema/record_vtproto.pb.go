@@ -1106,6 +1106,7 @@ func (m *Job) CloneVT() *Job {
 	r.AvoidedEngines = m.AvoidedEngines
 	r.UntriedShards = m.UntriedShards
 	r.Contradictions = m.Contradictions.CloneVT()
+	r.UpheldBy = m.UpheldBy
 	r.PairsUnknown = m.PairsUnknown
 	r.Gambled = m.Gambled
 	r.RaisedAt = m.RaisedAt
@@ -4794,6 +4795,14 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UpheldBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UpheldBy))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.SumsSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumsSerial))
 		i--
@@ -8464,6 +8473,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.SumsSerial != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumsSerial))
+	}
+	if m.UpheldBy != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18700,6 +18712,16 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 941:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpheldBy", wireType)
+			}
+			m.UpheldBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpheldBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32555,6 +32577,16 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 941:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpheldBy", wireType)
+			}
+			m.UpheldBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpheldBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
