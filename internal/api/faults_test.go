@@ -130,10 +130,10 @@ func snapshot(t *testing.T, dir string) (rollBack func()) {
 	}
 }
 
-// forgetAtGateways leaves clients as the only holders of receipts.
-func (p testPool) forgetAtGateways() {
+// forgetAtServers leaves clients as the only ones who know of later writes. With its tally a coordinator would wait for `recover --lost`.
+func (p testPool) forgetAtServers() {
 	err := filepath.WalkDir(p.Dir, func(path string, entry os.DirEntry, err error) error {
-		if err == nil && entry.Name() == "founded.v1" {
+		if err == nil && (entry.Name() == "founded.v1" || entry.Name() == "tally.v1") {
 			return os.Remove(path)
 		}
 		return err
@@ -154,7 +154,7 @@ func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 	lost := p.analyst.job("submit", path)
 	p.Stop()
 	rollBack()
-	p.forgetAtGateways()
+	p.forgetAtServers()
 	p = resumePool(t, options)
 
 	// This client has no receipt, and cannot tell. The command has kept one.
@@ -185,7 +185,7 @@ func TestReceiptsCoverRevocationsAndOutliveNewKeys(t *testing.T) {
 	p.operator.run("account", "revoke", "leaver")
 	p.Stop()
 	rollBack()
-	p.forgetAtGateways()
+	p.forgetAtServers()
 	p.operator.run("replace-keys", filepath.Join(p.Dir, launch.ConfigDir))
 	p = resumePool(t, options)
 	contains(t, p.operator.run("pool", "status"), "HALTED", "which the audit log lacks")
