@@ -150,3 +150,18 @@ func TestAScreenedRunIsDeletedThoughItsJobsRestOnEachOther(t *testing.T) {
 		r.checkBooks()
 	}
 }
+
+func TestEarlierRunsStayWhileTheLatestMayYetUseThem(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Places: 2})
+	r.mustComplete(r.add("floods", "a", 2), "water")
+	years := r.mustComplete(r.add("years", "b", 2), "loss")
+	r.open(&schema.Set{Kind: study, Places: 2})
+	r.add("floods", "a", 2)
+	prune := &schema.Command{Op: &schema.Command_DeleteRuns{DeleteRuns: &schema.DeleteRuns{Set: r.set, Runs: schema.Runs_RUNS_EARLIER}}}
+	if err := r.apply(prune.CloneVT()).Err; err == nil || r.ledger.Job(years).Deleted() {
+		t.Fatalf("a sealed job that the run has yet to reach was not spared: %v", err)
+	}
+	r.does(r.cancel(r.set))
+	r.must(prune)
+}

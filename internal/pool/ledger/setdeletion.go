@@ -18,6 +18,9 @@ func (l *Ledger) deleteSet(s *Set) error {
 }
 
 func (l *Ledger) deleteRuns(s *Set, runs schema.Runs) error {
+	if runs == schema.Runs_RUNS_EARLIER && s.record.MoreToCome {
+		return refuse("the latest run of %s has not ended, and may yet use the earlier jobs: run it to its end, or cancel it first", s.name())
+	}
 	goes := func(j *Job) bool {
 		isEarlier := j.LogIndex() < s.record.Began
 		stays := runs == schema.Runs_RUNS_LATEST && isEarlier || runs == schema.Runs_RUNS_EARLIER && (!isEarlier || s.inLatestRun(j))
