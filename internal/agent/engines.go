@@ -21,7 +21,7 @@ var assignable = map[sandbox.Engine]struct {
 }
 
 func (a *Agent) offeredEngines() (numbers []wire.Engine) {
-	for _, e := range a.config.Engines {
+	for _, e := range a.config.Engines() {
 		numbers = append(numbers, assignable[e].number)
 	}
 	return numbers
@@ -32,11 +32,12 @@ func (a *Agent) engineFor(grant *wire.Lease) (_ sandbox.Engine, has bool) {
 	if grant.Engine == wire.Engine_ENGINE_OWN {
 		return "", true
 	}
-	at := slices.IndexFunc(a.config.Engines, func(e sandbox.Engine) bool { return assignable[e].number == grant.Engine })
+	engines := a.config.Engines()
+	at := slices.IndexFunc(engines, func(e sandbox.Engine) bool { return assignable[e].number == grant.Engine })
 	if at < 0 {
 		return "", false
 	}
-	return a.config.Engines[at], true
+	return engines[at], true
 }
 
 // timeoutOn lengthens a job's limit for an engine that is slower than the machine's own. Zero is none.

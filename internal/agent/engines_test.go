@@ -16,7 +16,9 @@ func leaseOn(engine wire.Engine, start uint64) *wire.Lease {
 	return l
 }
 
-func withoutCgo(c *Config) { c.Engines = []sandbox.Engine{sandbox.Wazero, sandbox.Interpreter} }
+func withoutCgo(c *Config) {
+	c.Engines = func() []sandbox.Engine { return []sandbox.Engine{sandbox.Wazero, sandbox.Interpreter} }
+}
 
 func TestALeaseRunsOnItsEngineOrGoesBack(t *testing.T) {
 	inBubble(t, func(w *world) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -27,11 +28,12 @@ func (c KernelsConfig) selfTest(engine sandbox.Engine) (unconfined, err error) {
 	return unconfined, nil
 }
 
-// soundEngines returns the machine's own engine, and then the others that are safe here and pass the self-test.
-func (c KernelsConfig) soundEngines() ([]sandbox.Engine, error) {
+// soundEngines tests the machine's own engine. The function lists that, and then the others that are safe here and pass the
+// self-test. Those take most of the time, so they are tested only when it is called, and a saved shard need not wait for them.
+func (c KernelsConfig) soundEngines() (own sandbox.Engine, all func() []sandbox.Engine, err error) {
 	unconfined, err := c.selfTest(c.Engine)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	isSafe := func(e sandbox.Engine) bool { return unconfined == nil || e == e.IfUnconfined() }
 	if !isSafe(c.Engine) {
@@ -40,16 +42,18 @@ func (c KernelsConfig) soundEngines() ([]sandbox.Engine, error) {
 	} else if unconfined != nil {
 		c.Logger.Info("only the WebAssembly engine confines kernels here", "engine", c.Engine, "why", unconfined)
 	}
-	engines := []sandbox.Engine{c.Engine}
-	for _, other := range sandbox.AllEngines() {
-		if other == c.Engine || !isSafe(other) {
-			continue
+	return c.Engine, sync.OnceValue(func() []sandbox.Engine {
+		engines := []sandbox.Engine{c.Engine}
+		for _, other := range sandbox.AllEngines() {
+			if other == c.Engine || !isSafe(other) {
+				continue
+			}
+			if _, err := c.selfTest(other); err == nil {
+				engines = append(engines, other)
+			} else {
+				c.Logger.Warn("this machine checks no answers on one of its engines", "error", err)
+			}
 		}
-		if _, err := c.selfTest(other); err == nil {
-			engines = append(engines, other)
-		} else {
-			c.Logger.Warn("this machine checks no answers on one of its engines", "error", err)
-		}
-	}
-	return engines, nil
+		return engines
+	}), nil
 }

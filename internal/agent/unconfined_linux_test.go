@@ -54,7 +54,7 @@ func TestWasmtimeRunsKernelsOnlyWhereTheSystemConfinesThem(t *testing.T) {
 	if !slices.Equal(k.Engines(), []sandbox.Engine{sandbox.Wazero, sandbox.Interpreter}) {
 		t.Errorf("an unconfined agent has %v", k.Engines())
 	}
-	if platform := New(Config{Engines: k.Engines()}).platform(); !strings.HasSuffix(platform, sandbox.Wazero.Version()) {
+	if platform := New(Config{Engines: k.Engines}).platform(); !strings.HasSuffix(platform, sandbox.Wazero.Version()) {
 		t.Errorf("its class is %s", platform)
 	}
 	job, source := jobWithInput(1)

@@ -61,6 +61,7 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 		in.liar = newLiar(in, generation)
 	}
 	name := fmt.Sprintf("seat-%d.%d", s.Number, generation)
+	engines := slices.DeleteFunc(s.Build.Engines(), func(e sandbox.Engine) bool { return !slices.Contains(f.kernels.Engines(), e) })
 	in.agent = agent.New(agent.Config{
 		Key:        key,
 		Invitation: f.secretOf(s.Office),
@@ -70,7 +71,7 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 		Gateways:   f.config.Invite.Gateways,
 		Dialer:     in,
 		Runner:     in,
-		Engines:    slices.DeleteFunc(s.Build.Engines(), func(e sandbox.Engine) bool { return !slices.Contains(f.kernels.Engines(), e) }),
+		Engines:    func() []sandbox.Engine { return engines },
 		Spool:      agent.SharedSpool(f.spoolDir(), name),
 		OnLink:     in.noteLink,
 	})
