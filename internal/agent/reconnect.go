@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -61,6 +63,9 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == wire.Refusal_REASON_BANNED {
+			a.dropAllJobs()
+		}
 		if a.dropRefusedInvitation(err) {
 			continue
 		}
@@ -83,6 +88,20 @@ func (a *Agent) stayConnected(ctx context.Context) {
 		}
 		if unreached = 0; !wait.For(ctx, waits.after(worked, err)) {
 			return
+		}
+	}
+}
+
+// dropAllJobs is for a banned agent, which will never hear that a job was deleted. Its running shards would save themselves again.
+func (a *Agent) dropAllJobs() {
+	a.mu.Lock()
+	for _, l := range slices.Backward(a.unfinished) {
+		a.forget(l)
+	}
+	a.mu.Unlock()
+	if cache := a.config.Cache; cache != nil {
+		for _, job := range cache.SomeCachedJobs(math.MaxInt) {
+			cache.DropJob(job)
 		}
 	}
 }
