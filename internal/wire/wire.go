@@ -52,6 +52,8 @@ const (
 	MaxSlots = 256
 	// MaxHeld bounds an agent's leases: each slot's running and queued ones, and answers on their way.
 	MaxHeld = 8 * MaxSlots
+	// LongShard is the running time above which a shard gets checkpoints.
+	LongShard = 10 * time.Second
 	// MaxLabelBytes bounds an agent's name, version and platform.
 	MaxLabelBytes = 100
 	// MaxEngines bounds those that an agent says it has.
