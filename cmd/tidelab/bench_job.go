@@ -59,7 +59,11 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, paired, standard or strict")
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
-	flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
+	if scenario.SmallJobs > 0 {
+		flags.IntVar(&scenario.SmallJobs, "jobs", scenario.SmallJobs, "jobs to run, a hundred at a time")
+	} else {
+		flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
+	}
 	if scenario.Job.FileBytes > 0 {
 		flags.IntVar(&scenario.Job.FileBytes, "file-bytes", scenario.Job.FileBytes, "the mean size of a shard's file, which every coordinator stores")
 	} else {

@@ -30,6 +30,8 @@ type Scenario struct {
 	StoredJobs, Analysts, Variants int
 	// Rounds bounds those of the [Mix].
 	Rounds int
+	// SmallJobs is how many a run of [Jobs] has.
+	SmallJobs int
 	// TooMuch says what an [Overload] is of, and Waiters how many wait if it is of those.
 	TooMuch string
 	Waiters int
