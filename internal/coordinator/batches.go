@@ -23,10 +23,15 @@ import (
 type Batching struct {
 	// A job's values are batched once it has stored AfterBytes, and if a batch then gets LeastBytes.
 	AfterBytes, LeastBytes int
+	// SkipsPages leaves out a value that is a whole page's, since its fold would put it in the log anyway.
+	// Simulators leave it unset, so that their small jobs have batches.
+	SkipsPages bool
 }
 
 // DefaultBatching returns the limits of every real pool.
-func DefaultBatching() Batching { return Batching{AfterBytes: 8 << 20, LeastBytes: 32 << 10} }
+func DefaultBatching() Batching {
+	return Batching{AfterBytes: 8 << 20, LeastBytes: 32 << 10, SkipsPages: true}
+}
 
 const (
 	// A batch is put when it has batchBytes, or has waited for one part in batchWaitShare of a shard's time, or for batchWait.
@@ -60,6 +65,9 @@ type batches struct {
 func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
 	j, all := r.ledger.Job(vote.Job), &r.batches
 	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes {
+		return false
+	}
+	if r.config.Batching.SkipsPages && r.ledger.GoesInPage(j, vote, uint64(len(value))) {
 		return false
 	}
 	if s := r.sealerOf[vote.Job]; s != nil && s.Pressure >= room.Scarce {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -225,7 +224,7 @@ func TestADamagedValueIsRunAgainAndNeverSealed(t *testing.T) {
 	answer := r.answer(r.inbox(1).Leases[0], 1)
 	r.reply(1, answer)
 	r.commit()
-	r.store.Set(ledger.PartKey(ledger.ValueKey(r.job().Serial(), 0, contract.Hash(answer.Hash)), 0), r.answer(answer.Lease, 2).Value)
+	r.store.Set(ledger.PartKey(r.job().KeptKey(0), 0), r.answer(answer.Lease, 2).Value)
 
 	r.join(2, 3)
 	r.work(1, 2, 3)

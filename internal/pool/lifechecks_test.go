@@ -205,7 +205,8 @@ func (l *life) checkWhatItReads(j *ledger.Job) {
 	}
 	if !j.Deleted() {
 		for _, piece := range l.ledger.FirstPieces(j) {
-			if _, stored := l.store[string(ledger.PartKey(piece.Key, 0))]; !stored {
+			// A voted value is its hash, and a folded one is empty.
+			if value, stored := l.store[string(ledger.PartKey(piece.Key, 0))]; !stored || piece.Hash != (contract.Hash{}) && !slices.Equal(value, piece.Hash[:]) {
 				l.t.Fatalf("job %d lacks the value of %v", j.ID(), piece.Span)
 			}
 		}

@@ -288,7 +288,7 @@ func (l *life) voteFor(j *ledger.Job, shard uint64, value string) *schema.Vote {
 	answer := answerOf(value)
 	v := &schema.Vote{Worker: l.anyWorker(), Job: j.ID(), Start: shard, Drawn: l.ledger.Pool().Applied, Awaited: true, Engine: uint32(quorum.Wasmtime), Owners: 20}
 	if v.Failure = answer.Failure; v.Failure == nil {
-		v.Hash, v.Value = answer.Hash[:], &schema.Tail{}
+		v.Hash, v.Value = answer.Hash[:], &schema.Tail{Data: answer.Hash[:]}
 	}
 	return v
 }

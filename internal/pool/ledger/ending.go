@@ -27,6 +27,10 @@ func (book *valueBook) storePart(j *Job, part *schema.Part) error {
 	if !j.Open() {
 		return ErrStale
 	}
+	if j.record.NoValueKeys && bytes.HasPrefix(part.Key, []byte{valueKind}) {
+		j.record.NoValueKeys = false
+		book.saveJob(j)
+	}
 	book.store.Set(PartKey(part.Key, part.Number), part.Data)
 	return nil
 }
@@ -46,6 +50,7 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 			continue
 		}
 		book.thaw(p)
+		book.vacatePage(p)
 		p.setFolded(true)
 		p.hash = hashFrom(fold.Hash)
 		book.keepTail(j, j.KeptKey(p.number), fold.Value)
@@ -157,7 +162,7 @@ func (book *valueBook) dropResult(j *Job) {
 	book.store.DeletePrefix(j.RootKey())
 	book.dropSubtrees(j, 0, len(j.subtrees))
 	book.dropCrates(j)
-	j.record.KeptBytes = 0
+	j.record.KeptBytes, j.record.InPageBytes = 0, 0
 }
 
 func (book *jobBook) weighIfSealed(j *Job) {

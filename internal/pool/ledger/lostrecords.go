@@ -169,7 +169,7 @@ func (p *patcher) jobsWithTheSameResult(records donor) map[string]uint64 {
 func (p *patcher) dropOrphans(w Writer) (err error) {
 	owned := map[uint64]bool{} // ids and serials, which never meet
 	for id, r := range p.jobs {
-		owned[id], owned[r.Serial], owned[r.ValueSerial] = true, true, true
+		owned[id], owned[r.Serial], owned[r.ValueSerial], owned[r.SumsSerial] = true, true, true, true
 		if (&Job{record: r}).lacksBatches(p.gaps) {
 			w.DeletePrefix(numberKey(pageKind, r.Serial))
 		}

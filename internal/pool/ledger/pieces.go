@@ -36,6 +36,8 @@ func (f *finder) pieceOf(b *block) Piece {
 	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: winner.Hash}
 	if winner.Batch != 0 {
 		piece.Batch, piece.Offset, piece.Length = f.batches[winner.Batch].Object, winner.Offset, winner.Length
+	} else if winner.inPage() {
+		piece.Key = f.keptKeyOf(b)
 	} else if piece.Object == nil {
 		piece.Key = ValueKey(f.ValueSerial(), b.Start, piece.Hash)
 	}

@@ -68,7 +68,7 @@ func (j *Job) LeastRowBytes() uint64 {
 	if !hasRows || j.record.FirstId != 0 { // a job that was cut short still stores the values that it gave up
 		return j.CrateBytes()
 	}
-	values := j.StoredBytes() - j.record.KeptBytes
+	values := j.StoredBytes() + j.record.InPageBytes - j.record.KeptBytes
 	return values - min(values, uint64(j.blocks)*reduce.MaxFixedBytes(j.contract, j.pageLevel))
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -128,7 +129,8 @@ func (l *Ledger) taker(gaps keyvalue.Gaps, w Writer) func(key, value []byte) {
 		case jobKind: // which come before the sums
 			if theirs := (&schema.Job{}); theirs.UnmarshalVT(value) == nil && theirs.Result != nil {
 				ours := own(key)
-				sameResult[serialIn(key)] = ours.GetOrder().GetId() == theirs.Order.Id && bytes.Equal(marshal(ours.Result), marshal(theirs.Result))
+				isSameJob := ours.GetOrder().GetId() == theirs.Order.Id && ours.SumsSerial == theirs.SumsSerial
+				sameResult[cmp.Or(theirs.SumsSerial, theirs.Serial)] = isSameJob && bytes.Equal(marshal(ours.Result), marshal(theirs.Result))
 			}
 		case keptKind, rootKind:
 			same = sameResult[serialIn(key)]
@@ -152,8 +154,9 @@ func (l *Ledger) taker(gaps keyvalue.Gaps, w Writer) func(key, value []byte) {
 func (l *Ledger) pageTaker(gaps keyvalue.Gaps, w Writer) func(key, part []byte) {
 	pageBytes := len(numberKey(keptKind, 0, 0))
 	var parts [][]byte
+	holders := holdersOfSums(slices.Collect(maps.Values(l.jobsBySerial)))
 	return func(key, part []byte) {
-		j := l.jobsBySerial[serialIn(key)]
+		j := holders[serialIn(key)]
 		if key[0] != keptKind || j == nil || !gaps.Touch(key[:pageBytes]) {
 			return
 		}
@@ -170,11 +173,29 @@ func (l *Ledger) pageTaker(gaps keyvalue.Gaps, w Writer) func(key, part []byte) 
 	}
 }
 
+// holdersOfSums returns the job whose sums are under each serial. A stopped job's record may have been
+// replaced by one from before the stop, and then names the same serial as the shorter job, which is the newer.
+func holdersOfSums(jobs []*Job) map[uint64]*Job {
+	holders := map[uint64]*Job{}
+	for _, j := range jobs {
+		if other := holders[j.sumsSerial()]; other == nil || other.Serial() < j.Serial() {
+			holders[j.sumsSerial()] = j
+		}
+	}
+	return holders
+}
+
 // doWithout notes each job that lacks anything, and takes from it what rests on lost votes.
 func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Writer) {
 	l.index, l.store = l.pool.Applied, w
 	var deleted []*Job
-	for _, j := range slices.Clone(l.Jobs()) {
+	jobs := slices.Clone(l.Jobs())
+	holders := holdersOfSums(jobs)
+	for _, j := range jobs {
+		if holder := holders[j.sumsSerial()]; holder != j { // or its end would delete that one's sums
+			l.saveJob(j)
+			j.record.SumsSerial = holder.Serial()
+		}
 		// Without its set nothing shows which machines may see a job, so that must not run again either.
 		lacksSet := !j.Deleted() && j.Order().Set != 0 && l.SetOf(j) == nil && gaps.Have(numberKey(setKind, j.Order().Set))
 		lacksRecords := len(harm.Records) > 0 && l.recountCrates(j) || l.lacksRecords(j, gaps, patched)

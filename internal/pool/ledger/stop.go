@@ -76,6 +76,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 		l.carryOver(j, shorter, b)
 	}
 	l.moveSubtrees(j, shorter)
+	l.moveValuesInPages(j, shorter)
 	l.shareCrates(j, shorter, false)
 	if base != nil {
 		shards -= base.contract.Shards // it has run only the rest
@@ -160,7 +161,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
-	r.AcceptedBefore = 0
+	r.AcceptedBefore, r.InPageBytes = 0, 0
 	r.InheritedShards = 0 // it takes those blocks over with the others
 	r.CrateBytes, r.CratedShards = 0, 0
 	for _, recount := range r.Recounts {

@@ -69,6 +69,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 
 func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job, error) {
 	r := &schema.Job{Order: order, Settings: settings, MixedPairs: l.RulesVersion() >= 4 && !l.rules.AnyPairs}
+	r.NoValueKeys = l.RulesVersion() >= inPageRules
 	l.stamp(r)
 	j, err := newJob(r)
 	if err == nil {

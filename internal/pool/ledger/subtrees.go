@@ -180,7 +180,12 @@ func (book *valueBook) lose(j *Job, lost *schema.Lose) error {
 		}
 		book.thaw(p)
 		logged := piece.Object == nil && piece.Hash != nil
-		if logged && span == p.span && p.folded && j.subtreeOver(span) == nil && j.Running() {
+		switch isPage := logged && span == p.span && p.folded && j.subtreeOver(span) == nil; {
+		case isPage && p.blockInPage() != nil && (!j.Running() || !bytes.Equal(p.hash[:], piece.Hash)):
+			continue // a screened result may rest on it, or it has come since
+		case isPage && p.blockInPage() != nil:
+			p.outdate() // it was its block's only value
+		case isPage && j.Running():
 			p.outdate() // its blocks still have their values
 			continue
 		}

@@ -120,7 +120,11 @@ func (book *valueBook) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 	book.saveJob(j)
 	var bytes uint64
 	switch {
+	case v.Value != nil && book.GoesInPage(j, v, tailBytes(v.Value)):
+		book.storeTail(j.KeptKey(j.pageNumber(v.Start)), v.Value)
+		answer.Unlogged, answer.Length, bytes = false, uint32(len(v.Value.Data)), tailBytes(v.Value)
 	case v.Value != nil:
+		j.record.NoValueKeys = false
 		book.storeTail(ValueKey(j.ValueSerial(), v.Start, contract.Hash(v.Hash)), v.Value)
 		answer.Unlogged, bytes = false, tailBytes(v.Value)
 	case book.batchOf(j, v.Batch) != nil:
@@ -172,6 +176,9 @@ func (book *valueBook) dropValue(j *Job, b *block, answer *Answer) {
 	case answer.Batch != 0:
 		book.countInBatch(j, answer.Batch, -1)
 		answer.Batch, answer.Offset, answer.Length = 0, 0, 0
+	case answer.inPage():
+		book.store.Delete(PartKey(j.keptKeyOf(b), 0))
+		answer.Length = 0
 	case !answer.Unlogged:
 		book.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, answer.Hash), 0)) // any other parts go with the job
 	}
@@ -180,7 +187,9 @@ func (book *valueBook) dropValue(j *Job, b *block, answer *Answer) {
 
 // dropValues lets go of the values of all blocks of a job that has ended.
 func (book *valueBook) dropValues(j *Job) {
-	book.store.DeletePrefix(numberKey(valueKind, j.ValueSerial()))
+	if !j.record.NoValueKeys { // each deleted range slows the store's reads until it is compacted
+		book.store.DeletePrefix(numberKey(valueKind, j.ValueSerial()))
+	}
 	for name, references := range j.values {
 		j.objectBytes -= name.Size * uint64(references)
 		book.releaseName(name, references)
@@ -201,7 +210,7 @@ func (j *Job) ObjectBytes() uint64 { return j.objectBytes + j.record.CrateBytes 
 func (j *Job) StoredBytes() uint64 {
 	bytes := j.ObjectBytes()
 	if j.keepsItsBlocks() {
-		bytes += j.record.ValueBytes - min(j.record.UnloggedBytes, j.record.ValueBytes)
+		bytes += j.record.ValueBytes - min(j.record.UnloggedBytes+j.record.InPageBytes, j.record.ValueBytes)
 	}
 	if j.mayHaveResult() {
 		bytes += j.record.KeptBytes

@@ -217,6 +217,7 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 		book.changeWinner(p, b, b.Votes[t.First].Answer)
 	}
 	p.count(b, +1)
+	book.takeValueInPage(p, b)
 	j.noteFailure(b)
 	book.disputeIfContradicted(j, b)
 	book.vindicateIfUpheld(j, b, t)

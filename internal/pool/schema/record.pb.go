@@ -3623,6 +3623,10 @@ type Job struct {
 	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
 	// The same for its kept subtrees and its root.
 	SumsSerial uint64 `protobuf:"varint,703,opt,name=sums_serial,json=sumsSerial,proto3" json:"sums_serial,omitempty"`
+	// Nothing has been stored under its value_serial.
+	NoValueKeys bool `protobuf:"varint,980,opt,name=no_value_keys,json=noValueKeys,proto3" json:"no_value_keys,omitempty"`
+	// What counts in both value_bytes and kept_bytes, and is stored once.
+	InPageBytes uint64 `protobuf:"varint,981,opt,name=in_page_bytes,json=inPageBytes,proto3" json:"in_page_bytes,omitempty"`
 	// The shards of its votes, by the number of the engine that they were run on.
 	EngineRuns []uint64 `protobuf:"varint,230,rep,packed,name=engine_runs,json=engineRuns,proto3" json:"engine_runs,omitempty"`
 	// The shards that a second engine has confirmed before the seal.
@@ -4024,6 +4028,20 @@ func (x *Job) GetValueSerial() uint64 {
 func (x *Job) GetSumsSerial() uint64 {
 	if x != nil {
 		return x.SumsSerial
+	}
+	return 0
+}
+
+func (x *Job) GetNoValueKeys() bool {
+	if x != nil {
+		return x.NoValueKeys
+	}
+	return false
+}
+
+func (x *Job) GetInPageBytes() uint64 {
+	if x != nil {
+		return x.InPageBytes
 	}
 	return 0
 }
@@ -5423,7 +5441,7 @@ type PageAnswer struct {
 	Object *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
 	// A voter keeps its value for the leader, so no other run is needed.
 	Promised bool `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
-	// Where its value is, if that is in a batch.
+	// Where its value is, if that is in a batch. With a length and no batch, it is in the place of its page's value.
 	Batch  uint64 `protobuf:"fixed64,6,opt,name=batch,proto3" json:"batch,omitempty"`
 	Offset uint32 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
@@ -6104,7 +6122,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xa8\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6160,7 +6178,9 @@ const file_record_proto_rawDesc = "" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
 	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x12 \n" +
 	"\vsums_serial\x18\xbf\x05 \x01(\x04R\n" +
-	"sumsSerial\x12 \n" +
+	"sumsSerial\x12#\n" +
+	"\rno_value_keys\x18\xd4\a \x01(\bR\vnoValueKeys\x12#\n" +
+	"\rin_page_bytes\x18\xd5\a \x01(\x04R\vinPageBytes\x12 \n" +
 	"\vengine_runs\x18\xe6\x01 \x03(\x04R\n" +
 	"engineRuns\x12/\n" +
 	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +

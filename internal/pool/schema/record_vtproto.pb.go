@@ -1100,6 +1100,8 @@ func (m *Job) CloneVT() *Job {
 	r.FirstId = m.FirstId
 	r.ValueSerial = m.ValueSerial
 	r.SumsSerial = m.SumsSerial
+	r.NoValueKeys = m.NoValueKeys
+	r.InPageBytes = m.InPageBytes
 	r.EarlySampleShards = m.EarlySampleShards
 	r.EngineSample = m.EngineSample.CloneVT()
 	r.FaultyEngines = m.FaultyEngines
@@ -4795,6 +4797,25 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InPageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InPageBytes))
+		i--
+		dAtA[i] = 0x3d
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.NoValueKeys {
+		i--
+		if m.NoValueKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3d
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UpheldBy != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UpheldBy))
@@ -8476,6 +8497,12 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.UpheldBy != 0 {
 		n += 10
+	}
+	if m.NoValueKeys {
+		n += 3
+	}
+	if m.InPageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InPageBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18722,6 +18749,45 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UpheldBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoValueKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoValueKeys = bool(v != 0)
+		case 981:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPageBytes", wireType)
+			}
+			m.InPageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InPageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32587,6 +32653,45 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UpheldBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoValueKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoValueKeys = bool(v != 0)
+		case 981:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPageBytes", wireType)
+			}
+			m.InPageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InPageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
