@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/gob"
 	"fmt"
 	"io"
 	"net"
@@ -96,13 +95,13 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 
 // Call posts a question to a [Handler], and fills in its answer.
 func (c Client) Call(ctx context.Context, target string, question, answer any) error {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(question); err != nil {
+	encoded, err := encode(question)
+	if err != nil {
 		return err
 	}
-	return c.Send(ctx, http.MethodPost, target, encoded.Bytes(), func(body io.Reader) error {
+	return c.Send(ctx, http.MethodPost, target, encoded, func(body io.Reader) error {
 		defer func() { _, _ = io.Copy(io.Discard, body) }() // or the connection would not be used again
-		return gob.NewDecoder(body).Decode(answer)
+		return decode(body, answer)
 	})
 }
 
@@ -111,7 +110,7 @@ func Handler[Question, Answer any](answerTo func(*http.Request, Question) (Answe
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var question Question
 		var answer Answer
-		err := gob.NewDecoder(r.Body).Decode(&question)
+		err := decode(r.Body, &question)
 		if err == nil {
 			PassingNews(w, r, func(ctx context.Context) { answer, err = answerTo(r.WithContext(ctx), question) })
 		}
@@ -119,6 +118,7 @@ func Handler[Question, Answer any](answerTo func(*http.Request, Question) (Answe
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		_ = gob.NewEncoder(w).Encode(answer) // the caller asks again, or asks another
+		encoded, _ := encode(answer) // the caller asks again, or asks another
+		_, _ = w.Write(encoded)
 	})
 }
