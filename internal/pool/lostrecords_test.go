@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -150,3 +151,32 @@ func TestALostOwnerCostsItsMachinesAndNoJob(t *testing.T) {
 		t.Error("new machines cannot work")
 	}
 }
+
+// The shorter job has its pages under the stopped one's serial.
+func TestARecordFromBeforeAStopCostsTheShorterJobNoPage(t *testing.T) {
+	r := newAuditedRig(t)
+	job, hash := r.add("", "a", 8), answerOf("right").Hash
+	for shard := range uint64(4) {
+		r.count(&schema.Vote{Worker: uint32(r.ids["ann"]), Job: job, Start: shard, Hash: hash[:], Value: &schema.Tail{Data: hash[:]}})
+	}
+	r.compute(job, 4, "right")
+	before := r.backUp()
+	r.does(r.stopOne(job, 4))
+	shorter := r.mustComplete(r.ledger.Job(job).StoppedAs(), "")
+	sealed := r.backUp()
+	lose := func(key []byte, donor func(func(key, value []byte))) {
+		delete(r.store, string(key))
+		_, err := ledger.Salvage(memoryDraft{r.store}, keyvalue.Gaps{{From: key, To: keyvalue.After(key)}}, donors{donor})
+		r.does(err)
+		r.load()
+		for _, piece := range r.ledger.Job(shorter).KeptPieces() {
+			if !slices.Equal(r.store[string(ledger.PartKey(piece.Key, 0))], hash[:]) {
+				t.Fatalf("without %q, the value of %v is lost", key, piece.Span)
+			}
+		}
+	}
+	lose(ledger.PartKey(r.ledger.Job(shorter).KeptKey(1), 0), sealed)
+	lose(binary.BigEndian.AppendUint64([]byte{jobKind}, r.ledger.Job(job).Serial()), before)
+}
+
+type donors = []func(visit func(key, value []byte))
