@@ -65,7 +65,7 @@ func (o Options) sign(p promise) string { return signPromise(o.SigningKey, p) }
 
 func signPromise(key ed25519.PrivateKey, p promise) string {
 	message, _ := binary.Append([]byte(p.context()), binary.BigEndian, p) // it fails only for a type without a fixed size
-	return base64.RawURLEncoding.EncodeToString(append(message, ed25519.Sign(key, message)...)[len(p.context()):])
+	return base64.RawURLEncoding.EncodeToString(append(message, signAndRemember(key, message)...)[len(p.context()):])
 }
 
 // parsePromise returns false for anything but a P that the key has signed.
@@ -75,7 +75,7 @@ func parsePromise[P promise](key ed25519.PublicKey, text string) (p P, ok bool) 
 	if err != nil || len(raw) != size+ed25519.SignatureSize || len(key) != ed25519.PublicKeySize {
 		return p, false
 	}
-	if !ed25519.Verify(key, append([]byte(p.context()), raw[:size]...), raw[size:]) {
+	if !isSignedBy(key, append([]byte(p.context()), raw[:size]...), raw[size:]) {
 		return p, false
 	}
 	_, err = binary.Decode(raw, binary.BigEndian, &p)
