@@ -109,6 +109,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
+| | [small-jobs-cost](small-jobs-cost.md) | What does a small job cost the coordinators, and which part could go? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
 | | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |
 | | [cells](cells.md) | How can several dispatchers share one log, and give colluders nothing? |
