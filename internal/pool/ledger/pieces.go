@@ -34,11 +34,12 @@ func (f *finder) pieceOf(b *block) Piece {
 	}
 	winner := winnerOf(b)
 	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: winner.Hash}
-	if winner.Batch != 0 {
+	switch {
+	case winner.Batch != 0:
 		piece.Batch, piece.Offset, piece.Length = f.batches[winner.Batch].Object, winner.Offset, winner.Length
-	} else if winner.inPage() {
+	case winner.inPage():
 		piece.Key = f.keptKeyOf(b)
-	} else if piece.Object == nil {
+	case piece.Object == nil:
 		piece.Key = ValueKey(f.ValueSerial(), b.Start, piece.Hash)
 	}
 	return piece
