@@ -125,7 +125,7 @@ func studyAndResultsOf(parts exporttest.Entries) brook.Site {
 
 // exportAgain exports a study whose pool has the jobs of an earlier export.
 func exportAgain(t *testing.T, w io.Writer, site brook.Site, parts exporttest.Entries) (Exported, error) {
-	path := site.Write(t)
+	path := site.WriteAsItIs(t)
 	results, _, err := readResults(filepath.Dir(path))
 	if err != nil {
 		t.Fatal(err)
