@@ -82,10 +82,15 @@ These are single runs of `tidelab bench restarts` on three cores of a busy machi
 | 4 | 15 s, 10 s | three in four | first | The first checkpoint came after 86 s. After 240 s the best run had 47 s of its 75. We stopped it. |
 | 4 | 15 s, 10 s | three in four | final | The first checkpoint came within 30 s. The best run then gained about 11 s in each life of 15, which would miss the aim. We stopped it. |
 | 3 | 20 s, 5 s | all 31 | final | Sealed in 265 s, a ratio of 1.03 |
+| 4 | 15 s, 10 s | 29 of 42 | with a quicker start | Sealed in 259 s, a ratio of 0.96 |
 
 The second row showed what we had missed. An agent learnt that a shard is long only from ten unbroken seconds, and one that was drawn late in its life never had them. So a job's first shard now leaves a note after 2 s, and a start that finds one takes the resumable form at once. We also weighed having the leader call any job long that has had no answer for 10 s. That would make small jobs on a busy pool compile twice, so it was not built.
 
-The final code also saves after a fifth more of the time since the start, where the first waited for half more, and at least 5 s. A kill thus loses at most a sixth of a life, and not a third. That change was not timed by itself. What is left in the third row is mostly the start of the agent and the work since the last save, on four agents that shared three cores. Neither matters once a machine stays on for minutes.
+The final code also saves after a fifth more of the time since the start, where the first waited for half more, and at least 5 s. A kill thus loses at most a sixth of a life, and not a third. That change was not timed by itself.
+
+The third row had two causes. An agent took up to 3.4 s to start on the busy machine, and two thirds of that went on testing engines that its shard did not use. It now resumes first and tests them meanwhile, so the shard's process starts after about 0.3 s. The other cause was our reading: a checkpoint counts processor time, and the crowded cores gave a shard only 70% of its life. An unbroken shard is slowed too, so those 11 s did not by themselves show a miss. The last row has no twin without the quicker start.
+
+A compile is not saved. On one crowded core, the resumable form of Python took over 20 s, and agents that were restarted every 12 s never finished it.
 
 The pool draws another machine for a shard whose first is off, and takes the first one's lease back when it returns. So with spare machines, several run the same long shard side by side. That costs their time.
 
@@ -95,4 +100,4 @@ Its default was an hour, which failed any sound shard of several. A limit that f
 
 ## A deleted job
 
-A checkpoint holds a shard's whole memory, and so its inputs. An agent asks the pool whether the jobs in its cache were deleted. But the cache knows one job for each kernel, so a later job of the same kernel hid the one with checkpoints. Jobs with checkpoints are now asked about by themselves, and the resumable code goes with the plain.
+A checkpoint holds a shard's whole memory, and so its inputs. An agent asks the pool whether the jobs in its cache were deleted. But the cache knows one job for each kernel, so a later job of the same kernel hid the one with checkpoints. Jobs with checkpoints are now asked about by themselves, and the resumable code goes with the plain. A banned agent can ask nothing, and kept them all. So it now drops every job when it hears of its ban.
