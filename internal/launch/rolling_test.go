@@ -43,8 +43,12 @@ func startRolling(t *testing.T, program string) *rolling {
 	for _, n := range nodes {
 		p.nodes[n.Name] = &n
 	}
-	p.analyst = pooltest.Client(t, must(client.LoadConfig(filepath.Join(p.dir, launch.AnalystFile))))
+	p.loadAnalyst()
 	return p
+}
+
+func (p *rolling) loadAnalyst() {
+	p.analyst = pooltest.Client(p.T, must(client.LoadConfig(filepath.Join(p.dir, launch.AnalystFile))))
 }
 
 func (p *rolling) kill(name string) {
@@ -163,9 +167,10 @@ func (p *rolling) submit(job kernels.Job) *watchedJob {
 	p.insist(&submitted, launch.AnalystFile, "submit", w.file, "--key", job.Seed)
 	w.id = submitted.ID
 	p.Cleanup(w.watching.Wait)
+	analyst := p.analyst // which a restore replaces
 	w.watching.Go(func() {
 		for last := submitted; !last.State.Ended() && wait.For(p.Context(), 50*time.Millisecond); {
-			if now, err := p.analyst.Status(p.Context(), w.id); err == nil {
+			if now, err := analyst.Status(p.Context(), w.id); err == nil {
 				if now.Accepted < last.Accepted {
 					p.Errorf("job %s fell from %d shards to %d", w.id, last.Accepted, now.Accepted)
 				}

@@ -156,6 +156,7 @@ func (p *rolling) restore(backup, program string) {
 	p.insist(new(any), launch.OperatorFile, "recover", "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
 	p.awaitCoordinators()
 	p.insist(new(any), launch.OperatorFile, "account", "reissue", p.dir)
+	p.loadAnalyst()
 }
 
 func (p *rolling) runALittle(w *watchedJob) {
