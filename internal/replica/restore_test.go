@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -163,7 +164,10 @@ func TestAnEntryThatARestoreAddsHidesNoFork(t *testing.T) {
 		defer source.Close()
 		sources = append(sources, source)
 	}
-	if newest, err := Newest(sources...); err != nil || len(newest.Parted) != 1 {
-		t.Errorf("each has an entry that the other lacks, but: %+v, %v", newest, err)
+	// A restore that was never started has only what it was made from, so its added entry must not pass for the survivor's next.
+	for _, order := range [][]*Source{{sources[0], sources[1]}, {sources[1], sources[0]}} {
+		if newest, err := Newest(order...); err != nil || newest.Log != sources[0] && !slices.Contains(newest.Parted, sources[0]) {
+			t.Errorf("the survivor has an entry that the restore lacks, and is neither used nor named: %+v, %v", newest, err)
+		}
 	}
 }

@@ -14,15 +14,18 @@ func withLateFounder(t *testing.T, stopWhen func(*member) bool, story func(s *si
 		if s.size != 5 {
 			continue
 		}
-		runs++
 		s.net.latency = 25 * time.Millisecond
 		violation := s.catch(func() {
 			for _, m := range s.members {
 				m.start()
 			}
 			for !slices.ContainsFunc(s.members, stopWhen) {
-				s.runFor(time.Millisecond)
+				if s.runFor(time.Millisecond); s.now > time.Minute {
+					t.Logf("in seed %d, no founder was late", seed)
+					return
+				}
 			}
+			runs++
 			late := s.members[slices.IndexFunc(s.members, stopWhen)]
 			late.stop(false)
 			s.await("a backup", func() string {
@@ -36,6 +39,9 @@ func withLateFounder(t *testing.T, stopWhen func(*member) bool, story func(s *si
 		})
 		if violation != nil {
 			t.Fatalf("seed %d: %s", seed, violation.What)
+		}
+		if seed > 100 {
+			t.Fatalf("only %d seeds had a late founder", runs)
 		}
 	}
 }
