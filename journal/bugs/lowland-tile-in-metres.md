@@ -72,4 +72,4 @@ None refused any of 500 shifts of Muncie and Charleston. The last was kept, sinc
 
 **Cost.** About 0.07 s for each million cells.
 
-**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestASmallTileWithBlurredEdgesIsFoundByItsCorner`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.
+**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestASmallTileWithBlurredEdgesIsFoundByItsCorner`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail. Its loss stays within a factor of two, but 47 buildings on dry land are left out as standing in the river.
