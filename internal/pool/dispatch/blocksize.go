@@ -19,6 +19,8 @@ const (
 	firstVoteShare = 0.18
 	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
 	blocksPerAgent = 1.5
+	// A job's cost has settled once it has run for settlingShardTimes of it. That alone makes no block larger than mostSettledShards.
+	settlingShardTimes, mostSettledShards = 6, 128
 	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
 	smallAgent = 0.5
 	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, and cost it one vote more.
@@ -65,7 +67,9 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	// Scouts that are still out may prove far longer than those that are back.
 	runsPerSecond := census.capacity / cmp.Or(cost, never) * back / max(back+out, 1)
 	proven := provenPerScout * back / (1 + out)
-	if hinted := d.hintedRuns(w); hinted > 0 {
+	if d.costHasSettled(w) {
+		runsPerSecond, proven = census.capacity/cost, max(proven, mostSettledShards)
+	} else if hinted := d.hintedRuns(w); hinted > 0 {
 		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, mostHintedShards)
 	}
 
@@ -86,6 +90,14 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	return min(min(shards, proven)*min(size/smallAgent, 1), float64(w.contract.Shards)/agents/blocksPerAgent*min(size, 1))
 }
 
+// costHasSettled reports whether the job's cost can be believed, though many of its scouts are out. On a busy fleet those wait
+// for minutes behind large blocks. The first answers are of the cheapest shards, but their mean then keeps growing with the job's
+// age. One that has stayed far below that age is no such illusion. A job of nearly empty shards must still wait for its scouts.
+func (d *Dispatcher) costHasSettled(w *work) bool {
+	cost := w.shardSeconds()
+	return cost >= leastHint && d.now > w.began+settlingShardTimes*(cost+latency)
+}
+
 // SetKeeperBytesPerSecond replaces the tuning's figure, as keepers come and go.
 func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperBytesPerSecond = rate }
 
@@ -94,7 +106,7 @@ func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperByte
 func (d *Dispatcher) mustAwaitScouts(a *agent, w *work) bool {
 	const backPerOut, firstSeconds = 4, 0.035
 	switch {
-	case w.costs.scoutsBack >= backPerOut*w.costs.scoutsOut:
+	case w.costs.scoutsBack >= backPerOut*w.costs.scoutsOut, d.costHasSettled(w):
 		return false
 	case d.hintedRuns(w) > 0:
 		return a.isFilledBy(w)
