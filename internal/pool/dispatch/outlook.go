@@ -72,9 +72,16 @@ func (d *Dispatcher) assess(w *work) {
 	// In shard times, which needs no cost.
 	perShard := census.medianSpeed / o.capacity
 	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)) + abreast)
-	o.urgent = d.total.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
+	o.urgent = d.total.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon && d.hasLittleWorkLeft(w)
 	// Until most workers are trusted, confirmations are what earns that trust.
 	o.headStart = d.total.running == 1 && w.job.Running() && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
+}
+
+// hasLittleWorkLeft keeps jobs of large blocks from all being urgent at once, which would starve every other lease. It goes by
+// the work in a job's open blocks, and by an equal share, since a job that is all cut seems to have the whole fleet when the others are too.
+func (d *Dispatcher) hasLittleWorkLeft(w *work) bool {
+	equalShare := w.roster.census.capacity / float64(len(d.analysts))
+	return w.outlook.shardTime == 0 || d.secondsLeft(w) < urgentHorizon*w.outlook.shardTime*equalShare
 }
 
 // throughput finds the share of its capacity that a job really gets. That is
