@@ -107,6 +107,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [who-may-run-a-job](who-may-run-a-job.md) | How does a job stay in its group when it runs again? |
 | | [one-budget-of-votes](one-budget-of-votes.md) | How does overload slow a pool without collapsing it? |
 | | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
+| | [surge-in-the-simulator](surge-in-the-simulator.md) | Which rules keep 400,000 machines busy? |
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [small-jobs-cost](small-jobs-cost.md) | What does a small job cost the coordinators, and which part could go? |

@@ -12,7 +12,7 @@ import (
 
 // A block costs the servers the same whether it holds one shard or many. But a large one is slow to
 // run again, and hard to place near a job's end. So a block is as large as is harmless, and
-// larger only if the servers could not otherwise keep up. journal/short-shards.md has the figures.
+// larger only if the servers could not otherwise keep up. journal/short-shards.md and surge-in-the-simulator.md have the figures.
 
 const (
 	// A first vote, whose cost is unknown, should take at most firstVoteShare of its job's horizon.
