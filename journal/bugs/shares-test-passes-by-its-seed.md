@@ -1,9 +1,9 @@
-# The test of shares passes by its seeds
+# The test of shares passed by its seeds
 
-This weakness of the tests is open. A reviewer, a model, found it in reading their history.
+A reviewer, a model, found this weakness of the tests in reading their history.
 
-**How it shows.** `TestAnalystsGetEqualShares` allows small jobs 10 shard times over six runs, and twelve seeds of one fleet gave 10.3.
+**How it showed.** `TestAnalystsGetEqualShares` allows small jobs 10 shard times over six runs. Twelve seeds of one fleet gave 8.5 to 10.2, and two were over 10.
 
-**Why it is open.** Twelve seeds now give 8.5 to 10.2, with a mean of 9.5, and two are over 10. Only work on speed could bring each under it.
+**How it ended.** All of 24 seeds are at most 10 since [urgency goes by the work that is left](../surge-in-the-simulator.md). Every seed's draws changed at the same time, and the two causes were not told apart. So the margin may still be thin.
 
-**Test.** `TestKnownBug_shares_test_passes_by_its_seed`, in `fleetsim`, holds each seed to 10 and is expected to fail.
+**Test.** `TestSmallJobsOnABusyPoolAreQuickOnEverySeed`, in `fleetsim`, holds each seed to 10. It takes about two minutes of one core.

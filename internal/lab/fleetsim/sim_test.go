@@ -3,6 +3,7 @@ package fleetsim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -199,5 +200,19 @@ func TestAnalystsGetEqualShares(t *testing.T) {
 	}
 	if meanP99 > 10 {
 		t.Errorf("small jobs take %.1f median shard times at p99", meanP99)
+	}
+}
+
+func TestSmallJobsOnABusyPoolAreQuickOnEverySeed(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for seed := range int64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: dispatch.DefaultTuning()}.Watch(t.Context(), seed)
+			if err != nil || shares.SmallP99 > 10 {
+				t.Errorf("small jobs take %.1f median shard times at p99: %v", shares.SmallP99, err)
+			}
+		})
 	}
 }
