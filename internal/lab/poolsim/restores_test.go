@@ -21,6 +21,9 @@ func withLateFounder(t *testing.T, stopWhen func(*member) bool, story func(s *si
 			}
 			for !slices.ContainsFunc(s.members, stopWhen) {
 				if s.runFor(time.Millisecond); s.now > time.Minute {
+					if slices.ContainsFunc(s.members, func(m *member) bool { return !hasJoined(m) }) {
+						s.violate("the pool was not founded")
+					}
 					t.Logf("in seed %d, no founder was late", seed)
 					return
 				}
