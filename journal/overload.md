@@ -31,7 +31,7 @@ A line is fair because each analyst has only a few of its turns, and so only a f
 
 A client that hears nothing for 2 s hangs up and sends again, which costs the leader two handshakes and leaves the client in doubt. So a request that queues gets signs of life. It gets them only while the log or its line moves, or else a pool with no majority could not be refused in five seconds.
 
-A sign of life gives the client new patience. For a read that went too far: with slow followers, a leader showed life for a second as it lost its majority, and a fault run saw a `status` refused after 5.15 s. So a read gets new patience only once it has stood in line for over 2 s.
+A sign of life gives the client new patience. For a read that went too far: with slow followers, a leader showed life for a second as it lost its majority, and a fault run saw a `status` refused after 5.15 s. So a read gets new patience only once it has stood in line for over 2 s. That was not enough: the same run then saw 6.2 s, since reads showed life while they waited for those followers to confirm the leader. They now do so only if the leader itself is behind.
 
 ## Waiting clients
 

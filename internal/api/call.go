@@ -56,6 +56,8 @@ type call struct {
 	leaveRoom, leaveChanges func()
 	// header is added to the answer's. Signs of life read the response's own, from other goroutines.
 	header http.Header
+	// confirming is set while the gate waits for a majority to confirm the leader.
+	confirming atomic.Bool
 	// signing is held while a sign of life is sent.
 	signing      sync.Mutex
 	stopBusyLife func()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/web/folder"
@@ -66,7 +65,12 @@ func (s *server) admit(c *call) error {
 	var retiredKeys uint32
 	var shown []shownPromise
 	var account *schema.Account
-	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	c.confirming.Store(true)
+	err := s.node.ConfirmLead(c.Context())
+	if c.confirming.Store(false); err != nil {
+		return err
+	}
+	err = s.check(func(l *ledger.Ledger) error {
 		halted, epoch, retiredKeys = l.Pool().Halted, l.Pool().Epoch, keysRetiredBefore(l.Pool(), s.Keys)
 		account = c.credentials.account(l, s.node.Date()).CloneVT()
 		return nil

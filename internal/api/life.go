@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -30,18 +31,25 @@ func (c *call) showLifeEvery(interval time.Duration) (stop func()) {
 // showLifeWhileBusy is for a request that would be quick, but for the others ahead of it. It gives a sign only if the pool
 // has got further since the last, so one that has lost its majority or its disk is still given up in time.
 func (s *server) showLifeWhileBusy(c *call) (stop func()) {
-	progress := func() uint64 {
-		if c.Method == http.MethodGet {
-			return s.node.Replica().Status().Applied + s.lines.looks.served.Load()
+	began, advanced := time.Now(), c.followProgress(s.node.Replica().Status, &s.lines.looks)
+	return c.showLifeIf(lifeInterval, func() bool { return advanced() && time.Since(began) < longestBusyLife })
+}
+
+// followProgress returns what reports whether the work ahead of a call has got further since it last did.
+func (c *call) followProgress(status func() replica.Status, looks *line) (advanced func() bool) {
+	var last uint64
+	advanced = func() bool {
+		now, before := status(), last
+		if last = now.Applied; c.Method != http.MethodGet {
+			return last != before // a change is better waited for than left in doubt
 		}
-		return s.node.Replica().Status().Applied
+		// A read that only waits for slow followers is behind nobody, though the log may still creep on.
+		awaitsFollowers := c.confirming.Load() && now.Applied >= now.Committed
+		last += looks.served.Load()
+		return last != before && !awaitsFollowers
 	}
-	began, last := time.Now(), progress()
-	return c.showLifeIf(lifeInterval, func() bool {
-		before := last
-		last = progress()
-		return last != before && time.Since(began) < longestBusyLife
-	})
+	advanced()
+	return advanced
 }
 
 // showLifeIf asks lives after each interval. Until stop has returned, nothing else may use the response.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // Each interim answer reads the response's headers from another goroutine. A write to that map would end the process.
@@ -52,5 +53,26 @@ func TestTheLeaderShowsLifeWhileItReadsSealsAndStopsWithItsCaller(t *testing.T) 
 	}
 	if !errors.Is(err, alive) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReadThatOnlyWaitsForSlowFollowersShowsNoLife(t *testing.T) {
+	for _, test := range []struct {
+		method     string
+		confirming bool
+		unapplied  uint64
+		lives      bool
+	}{
+		{http.MethodGet, true, 0, false},
+		{http.MethodGet, true, 5, true},
+		{http.MethodGet, false, 0, true},
+		{http.MethodPost, true, 0, true},
+	} {
+		c, applied := &call{Request: &http.Request{Method: test.method}}, uint64(1)
+		c.confirming.Store(test.confirming)
+		advanced := c.followProgress(func() replica.Status { return replica.Status{Applied: applied, Committed: applied + test.unapplied} }, new(line))
+		if applied++; advanced() != test.lives || advanced() {
+			t.Errorf("want a sign only in this case, and only after progress: %+v", test)
+		}
 	}
 }

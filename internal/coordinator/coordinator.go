@@ -200,17 +200,22 @@ func awaitOutcome(ctx context.Context, done <-chan ledger.Outcome) (ledger.Outco
 // Read calls visit with a state that holds all that anyone had been told before the
 // call. The whole coordinator waits for visit, so it must copy and leave.
 func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
+	if err := c.ConfirmLead(ctx); err != nil {
+		return err
+	}
+	return c.Peek(visit)
+}
+
+// ConfirmLead is the part of [Coordinator.Read] that waits for a majority, and for the ledger to catch up with it.
+func (c *Coordinator) ConfirmLead(ctx context.Context) error {
 	done := make(chan error, 1)
 	c.host.Read(func(err error) { done <- err })
 	select {
 	case err := <-done:
-		if err != nil {
-			return err
-		}
+		return err
 	case <-ctx.Done():
 		return replica.ErrNotLeader
 	}
-	return c.Peek(visit)
 }
 
 // Halted reports whether this coordinator's ledger says so, even if it does not lead.
