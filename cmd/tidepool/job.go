@@ -30,7 +30,7 @@ func newJobCommand() *cobra.Command {
 			func(words []string) client.Change { return client.Change{Unshare: words} }),
 		newPrioritiseCommand(), newExtendCommand(), newLogCommand(),
 		poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a", askAbout((*client.Client).Cancel, writeJob)),
-		newDeleteCommand(), newUpholdCommand(),
+		newDeleteCommand(),
 	)
 }
 
@@ -147,14 +147,4 @@ func newDeleteCommand() *cobra.Command {
 		})
 	cmd.Flags().StringVar(&runs, "runs", "", "of a study that was run more than once: all, earlier or latest")
 	return cmd
-}
-
-func newUpholdCommand() *cobra.Command {
-	return poolCommand("uphold JOB", "As an operator, lift a dispute once a vouched job has sealed the same result", "tidepool job uphold 5f0c2a9be1d4773a",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			if err := pool.Uphold(cmd.Context(), args[0]); err != nil {
-				return err
-			}
-			return cli.Printf(cmd, map[string]any{"job": args[0], "upheld": true}, "lifted the dispute of job %s\n", args[0])
-		})
 }

@@ -37,7 +37,7 @@ func newRoot() *cobra.Command {
 		newRestoreCommand(), newRecoverCommand(), newReplaceKeysCommand())
 
 	addGroup(root, "Managing one", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
-		newPoolCommand(), newBackupCommand(), newAuditLogCommand())
+		newPoolCommand(), newUpholdCommand(), newBackupCommand(), newAuditLogCommand())
 
 	addGroup(root, "Your shell")
 	root.SetCompletionCommandGroupID("Your shell")

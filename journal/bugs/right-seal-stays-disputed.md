@@ -15,7 +15,7 @@ It was what [an earlier fix](sound-seal-can-still-be-disputed.md) left.
 **What was weighed.** Keeping the votes of every disputed job would let liars fill the coordinators' memory, since nobody need ever lift a dispute. They would have to be stored on disk, with their contradictions, as a screened job's are.
 Earlier releases noted only a job's first contradicted block, so their disputes could be lifted only by checking the whole job again.
 
-**Fix** (`ledger/uphold.go`). `tidepool job uphold` asks for new evidence in place of the old votes: a job with `vouched = true` that was submitted after the dispute, and has sealed the same hash. That serves all three cases.
+**Fix** (`ledger/uphold.go`). `tidepool uphold` asks for new evidence in place of the old votes: a job with `vouched = true` that was submitted after the dispute, and has sealed the same hash. That serves all three cases.
 Lifting it as soon as such a job seals was turned down. The vouched machines may share a bug that the dissenters lack, and then any analyst could hide a true dispute by accident. So the operator asks.
 
 **Cost.** The whole job runs once more on the operator's machines. The upheld job loses its votes, so later catches recheck it only through the vouched job.
