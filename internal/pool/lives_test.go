@@ -23,7 +23,8 @@ var lives = flag.Uint64("lives", 40, "how many seeds TestLives runs")
 // keeps little in memory. The two must hold the same, and keep the promises in lifechecks_test.go.
 func TestLives(t *testing.T) {
 	tier.Numerical(t)
-	seeds := []uint64{1856, 2809, 4104} // a mender outlives its job, a run slips beside an objection, and a stop misses an extension
+	// An upheld job is deleted under its reader, a mender outlives its job, a run slips beside an objection, and a stop misses an extension.
+	seeds := []uint64{100, 1856, 2809, 4104}
 	for seed := range *lives {
 		seeds = append(seeds, seed)
 	}

@@ -18,6 +18,8 @@ Earlier releases noted only a job's first contradicted block, so their disputes 
 **Fix** (`ledger/uphold.go`). `tidepool uphold` asks for new evidence in place of the old votes: a job with `vouched = true` that was submitted after the dispute, and has sealed the same hash. That serves all three cases.
 Lifting it as soon as such a job seals was turned down. The vouched machines may share a bug that the dissenters lack, and then any analyst could hide a true dispute by accident. So the operator asks.
 
+A tester then found that deleting an upheld job buried it under the jobs that rest on it, so that its twin could be deleted too. It now stays, as any source with votes does, and keeps its twin. Seed 100 of the random lives failed without that.
+
 **Cost.** The whole job runs once more on the operator's machines. The upheld job loses its votes, so later catches recheck it only through the vouched job.
 
 **What a tester found.** At first nothing tied the two. If the vouched machine was later banned and its job disputed, the upheld seal still stood, with no votes left to recheck. The upheld job now names its twin, shares its disputes, and keeps its own analyst from deleting it.

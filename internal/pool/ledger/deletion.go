@@ -81,7 +81,7 @@ func (l *Ledger) buryNeedless(jobs []*Job) {
 	deleted := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.record.Deleted })
 	finder := l.newNeedFinder()
 	for _, j := range deleted {
-		if j.hasVotes() {
+		if j.canBeRechecked() {
 			finder.upholdsAResult(j) // before any burial, which may end a mender
 		}
 	}

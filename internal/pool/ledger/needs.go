@@ -39,7 +39,7 @@ func (book *jobBook) newNeedFinder() needFinder {
 
 func (f needFinder) needsOf(j *Job) Needs {
 	if j.Deleted() {
-		votes, outputs := j.hasVotes() && f.upholdsAResult(j), j.KeepsFiles() && f.hasFilesRead(j)
+		votes, outputs := j.canBeRechecked() && f.upholdsAResult(j), j.KeepsFiles() && f.hasFilesRead(j)
 		return Needs{Inputs: votes || outputs, Votes: votes, Outputs: outputs}
 	}
 	return Needs{
@@ -50,6 +50,9 @@ func (f needFinder) needsOf(j *Job) Needs {
 
 // needsItsWork is [Needs.Work], which depends on no other job.
 func (j *Job) needsItsWork() bool { return j.Unfinished() || j.FirstShardsKept() }
+
+// canBeRechecked is true too of a job that rests on the votes of the twin which has upheld it.
+func (j *Job) canBeRechecked() bool { return j.hasVotes() || j.Sealed() && j.record.UpheldBy != 0 }
 
 func (j *Job) hasVotes() bool {
 	return j.Sealed() && (!j.record.VotesDropped || j.record.Archived && j.Dispute() == nil)

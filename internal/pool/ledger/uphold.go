@@ -73,8 +73,8 @@ func (book *jobBook) disputeUpheld(twin *Job) {
 // checkUpholdsNone keeps the evidence for an upheld seal, or no catch would ever recheck that. As in [jobBook.checkWaiters], a colleague's job holds nobody up.
 func (book *jobBook) checkUpholdsNone(twin *Job, goesToo func(*Job) bool) error {
 	for _, j := range book.jobsUpheldBy(twin) {
-		if !j.Deleted() && !goesToo(j) && j.record.Order.Analyst == twin.record.Order.Analyst {
-			return refuse("job %s upholds the seal of job %s: delete that first", JobName(twin.ID()), JobName(j.ID()))
+		if j.Sealed() && !goesToo(j) && j.record.Order.Analyst == twin.record.Order.Analyst { // a deleted job is sealed while others rest on it
+			return refuse("job %s upholds the seal of job %s: first delete that, and the jobs that rest on it", JobName(twin.ID()), JobName(j.ID()))
 		}
 	}
 	return nil
