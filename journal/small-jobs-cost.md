@@ -16,6 +16,19 @@ Each figure is one run, so only large differences mean anything. All are far abo
 
 Remembering receipts' signatures came last, and was timed only by itself. A check takes 4 µs in `BenchmarkReceipt`, against 76 µs for a signature's check on a quiet machine. Checks had been 5% of the profile below.
 
+### By turns, on a quiet machine
+
+`tidelab bench jobs --real-time-rules --server-cores 12` then ran on 32 cores, with 200 lean stand-ins. Each pair of commits took three turns. A figure is the median, with the range in brackets, and every result that was checked equalled a local run.
+
+| Commit | 100 jobs of 1,000: shards a second | Coordinators' CPU ms a job | 3,000 jobs of one shard: jobs a second | Coordinators' CPU ms a job |
+|---|---|---|---|---|
+| 50dfd08a, just before | 12,800 (11,500 to 14,200) | 522 (474 to 614) | 345 (343 to 387) | 19.5 (17.7 to 19.9) |
+| ccbf52a9, a page of one block | 16,800 (15,000 to 18,500) | 303 (275 to 331) | 484 (479 to 526) | 15.0 (13.8 to 15.3) |
+| d2868550, release 0.7.0 | 11,500 (10,700 to 13,000) | 561 (560 to 602) | 314 (298 to 333) | 20.8 (20.7 to 22.9) |
+| ea1a86b0, all of this entry | 18,500 (16,400 to 18,900) | 277 (273 to 313) | 520 (516 to 611) | 13.2 (11.4 to 13.3) |
+
+So the pages give most of the gain. The coders and receipts add about a tenth, which is the difference between two separate pairs and so is rough. The aim of 1 ms for a job of one shard is missed by 13 times.
+
 ## A page of one block
 
 | Option | What speaks for or against it |
