@@ -186,10 +186,13 @@ func (w *workshop) runAhead(ctx context.Context, s sourceShard) {
 		if left <= 0 {
 			return
 		}
-		if !w.files.wasMade(s) && w.claim(s) == nil {
-			_, err = w.run(ctx, s, try{mustQuit: true}, left)
-			w.release(s)
+		if w.claim(s) != nil {
+			continue
 		}
+		if !w.files.wasMade(s) { // only once it is claimed, since another caller may be just finishing it
+			_, err = w.run(ctx, s, try{mustQuit: true}, left)
+		}
+		w.release(s)
 	}
 }
 
