@@ -2,7 +2,7 @@
 
 **Found by** a tester, which was a model.
 
-**How it shows.** A gauge's rating or an observed flood counts as [a check of the terrain](smoothed-or-misnamed-terrain.md). Muncie, smoothed over 3 × 3 cells, has ten times its loss, and yet it often fits them. The levels here are those of HEC-RAS at its 60 sections, and the marks are 2,000 random samples of them at 10,000 cfs.
+**How it showed.** A gauge's rating or an observed flood counted as [a check of the terrain](smoothed-or-misnamed-terrain.md). Muncie, smoothed over 3 × 3 cells, has ten times its loss, and yet it often fits them. The levels here are those of HEC-RAS at its 60 sections, and the marks are 2,000 random samples of them at 10,000 cfs.
 
 | Evidence | The smoothed terrain passes | If the mean may be off by only 0.3 m | The sound terrain then passes |
 |---|---|---|---|
@@ -13,6 +13,10 @@
 
 **Cause.** The loss comes from the levees that smoothing has lowered, and those hardly move the river. At the upper ten sections the smoothed terrain fits better than the sound one.
 
-**Why it is open.** No limit parts the two terrains, as the table shows. Only a survey of the crests does. Requiring one would refuse every study that has only a gauge or marks, though those do show a wrong unit or datum. So the headline of such a study says that nothing confirms its banks and levees, and `results.json` has `calibration.only_levels`.
+**What was weighed.** No limit parts the two terrains, as the table shows, and a warning in the headline left the wrong loss sealed. Crests could be asked for only where the terrain's banks keep water from buildings. But the smoothing that lowers a bank also lets the water over it, so the worst terrains would pass that test.
 
-**Test.** `TestKnownBug_river_levels_pass_a_smoothed_terrain`, which is expected to fail.
+**Fix.** A study that is checked by observed levels also needs surveyed crests in ten cells, or the analyst's word that the site has none: `no_banks = true`. That is refused beside a `[[reach]]` or a surveyed crest. A study with neither is refused, unless it says `unchecked = true`, and its headline then leads with the unchecked banks. A scenario's wall is no evidence, since the baseline does not have it.
+
+**Cost.** A study with only a gauge or marks needs a survey or a line. A survey still checks only the levees that it has points on.
+
+**Test.** `TestRiverLevelsAloneDoNotPassASmoothedTerrain` and `TestOneRefusalShowsEveryLineThatAStudyLacks`.

@@ -17,6 +17,6 @@ I also counted the buildings that are damaged in over half of all years. Of Munc
 
 **Fix.** It takes a fact from outside the grid, and a study must now [give one](../flood-stated-facts.md): a survey with points in the channel and on crests, an observed flood, or a gauge's rating. Both terrains are then refused by a survey, and by levels all along the river. A study with none is refused too, unless it says `unchecked = true`, and its headline then leads with that.
 
-**Cost.** Every earlier study needs a line. A check is only as good as its points, and [river levels alone often pass a smoothed terrain](river-levels-pass-a-smoothed-terrain.md).
+**Cost.** Every earlier study needs a line. A check is only as good as its points, and [river levels need surveyed crests beside them](river-levels-pass-a-smoothed-terrain.md).
 
 **Tests.** `TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed`, `TestAGaugesRatingChecksTheTerrain` and `TestOneRefusalShowsEveryLineThatAStudyLacks`.

@@ -25,8 +25,8 @@ type Calibration struct {
 	Unit   string `json:"unit"`
 	Survey *Fit   `json:"survey,omitempty"`
 	Floods []Fit  `json:"floods,omitempty"`
-	// OnlyLevels says that no survey checks the terrain. See journal/bugs/river-levels-pass-a-smoothed-terrain.md.
-	OnlyLevels bool `json:"only_levels,omitempty"`
+	// NoBanks says that the study states that its site has no bank or levee to survey.
+	NoBanks bool `json:"no_banks,omitempty"`
 }
 
 // Fit is one observed flood or a gauge's rating as the solver gives it, or the terrain at the surveyed points.
@@ -57,7 +57,7 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	for _, observation := range s.Observed {
 		floods = append(floods, observation.Floods...)
 	}
-	c, jobs := &Calibration{Unit: s.Height.Name, OnlyLevels: len(floods) > 0 && !s.SurveyIsACheck}, make([]*Job, len(floods))
+	c, jobs := &Calibration{Unit: s.Height.Name, NoBanks: s.HasNoBanks}, make([]*Job, len(floods))
 	if len(s.Surveyed) > 0 {
 		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed)), slices.Repeat([]float64{hydro.Wall}, len(s.Surveyed))))
 	}

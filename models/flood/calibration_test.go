@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,19 +95,55 @@ func terrainText(g *grid.Grid, height func(column, row int) float64) string {
 	return text.String()
 }
 
+const surveyHeader = "x,y,ground_ft,feature\n"
+
+// crestsOfMuncie returns a survey's row for each cell of its levees.
+func crestsOfMuncie(t *testing.T, g *grid.Grid) (rows []string) {
+	for _, line := range strings.Split(strings.TrimSpace(readText(t, "muncie/data/levees.csv")), "\n")[1:] {
+		var x, y float64
+		if _, err := fmt.Sscan(strings.Join(strings.Split(line, ",")[1:], " "), &x, &y); err != nil {
+			t.Fatal(err)
+		}
+		column, row, _ := g.Locate(x, y)
+		rows = append(rows, fmt.Sprintf("%v,%v,%v,crest\n", x, y, g.At(column, row)))
+	}
+	return rows
+}
+
+// The gauge is at the first section of HEC-RAS, and its rating is that model's. The smoothed terrain fits it.
+func TestRiverLevelsAloneDoNotPassASmoothedTerrain(t *testing.T) {
+	t.Parallel()
+	site, g := muncieToCheck(t)
+	site["terrain.asc"] = terrainText(g, smoothed(g))
+	site.Append(muncie.StudyFile, "[[observed]]\npoint = [413551.8, 1800245.9]\nrating = [[10000, 950.67], [15000, 952.81]]\n")
+	if _, err := calibrated(t, site.Write(t)); !strings.Contains(fmt.Sprint(err), "Observed levels do not check banks and levees") {
+		t.Errorf("a terrain that has lost its levees gives %v", err)
+	}
+
+	site.Replace(muncie.StudyFile, "[terrain]", "[terrain]\nsurvey = 'crests.csv'")
+	crests, draw, lowered := crestsOfMuncie(t, g), rand.New(rand.NewPCG(1, 1)), site["terrain.asc"]
+	for range 10 {
+		draw.Shuffle(len(crests), func(i, j int) { crests[i], crests[j] = crests[j], crests[i] })
+		site["crests.csv"], site["terrain.asc"] = surveyHeader+strings.Join(crests[:10], ""), lowered
+		if _, err := study.Load(site.Write(t), nil); !strings.Contains(fmt.Sprint(err), "smoothed") {
+			t.Errorf("with ten crests it gives %v", err)
+		}
+		site["terrain.asc"] = terrainText(g, g.At)
+		if s, err := study.Load(site.Write(t), nil); err != nil || len(s.Unchecked) > 0 {
+			t.Errorf("with ten crests the sound terrain gives %v", err)
+		}
+	}
+}
+
 // The levels of HEC-RAS stand in for high-water marks, its beds for a survey of the channel, and the levees' own cells for one of their crests.
 func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 	t.Parallel()
 	tier.Numerical(t)
 	site, g := muncieToCheck(t)
-	site["marks.csv"], site["crests.csv"] = readText(t, "muncie/testdata/ras_sections.csv"), "x,y,ground_ft,feature\n"
-	for i, line := range strings.Split(strings.TrimSpace(readText(t, "muncie/data/levees.csv")), "\n")[1:] {
-		var x, y float64
-		if _, err := fmt.Sscan(strings.Join(strings.Split(line, ",")[1:], " "), &x, &y); err != nil {
-			t.Fatal(err)
-		}
-		if column, row, _ := g.Locate(x, y); i%10 == 0 {
-			site.Append("crests.csv", fmt.Sprintf("%v,%v,%v,crest\n", x, y, g.At(column, row)))
+	site["marks.csv"], site["crests.csv"] = readText(t, "muncie/testdata/ras_sections.csv"), surveyHeader
+	for i, row := range crestsOfMuncie(t, g) {
+		if i%10 == 0 {
+			site.Append("crests.csv", row)
 		}
 	}
 	for _, line := range strings.Split(site["marks.csv"], "\n")[1:6] {
@@ -121,7 +158,7 @@ func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 		site["terrain.asc"] = terrainText(g, height)
 		for want, text := range map[string]string{
 			"crests.csv:":           strings.Replace(plain, "[terrain]", "[terrain]\nsurvey = 'crests.csv'", 1),
-			"contradicts the study": plain + "[[observed]]\nsize = 10000\npoints = 'marks.csv'\ncolumn = 'wse_10000'\n",
+			"contradicts the study": strings.Replace(plain, "[terrain]", "[terrain]\n"+study.UncheckedLine, 1) + "[[observed]]\nsize = 10000\npoints = 'marks.csv'\ncolumn = 'wse_10000'\n",
 		} {
 			site[muncie.StudyFile] = text
 			c, err := calibrated(t, site.Write(t))
@@ -151,7 +188,7 @@ func TestAGaugesRatingChecksTheTerrain(t *testing.T) {
 flows = { unit = "m3/s", log_mean = 2, log_sd = 0.2, log_skew = 0 }
 inflow = { edge = "west", from = 100, to = 200 }
 outflow = [{ edge = "east", from = 100, to = 200, slope = 0.001 }]
-observed = [{ name = "bridge", point = [450, 150], rating = [`+strings.Join(rating, ", ")+"] }]").Replace("study.toml", ", "+study.UncheckedLine, "").Write(t))
+observed = [{ name = "bridge", point = [450, 150], rating = [`+strings.Join(rating, ", ")+"] }]").Replace("study.toml", study.UncheckedLine, "no_banks = true").Write(t))
 	}
 	if c, err := filledBy(0); err != nil || len(c.Floods) != 1 || c.Floods[0].Points != 3 || c.Floods[0].RMSE > 0.02 {
 		t.Errorf("the true channel gives %+v, %v", c, err)
@@ -163,7 +200,7 @@ observed = [{ name = "bridge", point = [450, 150], rating = [`+strings.Join(rati
 
 func TestMarksThatTheSolverLeavesDryCheckNoTerrain(t *testing.T) {
 	t.Parallel()
-	site := brook.New().Replace("study.toml", study.UncheckedLine, "").Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,101.4\n")
+	site := brook.New().Replace("study.toml", study.UncheckedLine, "no_banks = true").Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,101.4\n")
 	if _, err := calibrated(t, site.Write(t)); !strings.Contains(fmt.Sprint(err), "leaves every observed point dry") {
 		t.Errorf("got %v", err)
 	}

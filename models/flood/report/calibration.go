@@ -53,8 +53,8 @@ func describeObserved(c *flood.Calibration) string {
 	if dry > 0 {
 		text += fmt.Sprintf(" The model leaves %s of those points dry.", count(dry))
 	}
-	if c.OnlyLevels {
-		text += " No survey confirms its banks and levees: a terrain whose crests were smoothed away can fit such levels, and give ten times the loss."
+	if c.NoBanks {
+		text += " The study states that no bank or levee keeps water from any building, so no crest was checked."
 	}
 	return text
 }
@@ -81,6 +81,7 @@ func DescribeUnchecked(unchecked []string) (facts []Fact) {
 	for _, what := range unchecked {
 		facts = append(facts, Fact{"Unchecked", map[string]string{
 			study.UncheckedHeights: "The terrain is unchecked: nothing from outside it confirms its heights. One that was smoothed, or is in the wrong unit, can give ten times the loss.",
+			study.UncheckedBanks:   "The banks and levees are unchecked: no survey confirms their crests. A terrain whose crests were smoothed away can fit observed levels, and give ten times the loss.",
 			study.UncheckedDatum:   "The vertical datum is unchecked: the study does not say that its water levels and its ground have the same one.",
 		}[what]})
 	}

@@ -16,7 +16,7 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,100.97\nbed,850,450,101.5\n")
 	page := write(t, run(t, site))("report.html")
 	for text, want := range map[string]bool{
-		"is unchecked": false, "No survey confirms its banks and levees": true, "not calibrated": false, "fits 2 levels of 1 observed flood with an RMSE of 0.2": true, "leaves 1 of those points dry": true,
+		"is unchecked": false, "The banks and levees are unchecked": true, "not calibrated": false, "fits 2 levels of 1 observed flood with an RMSE of 0.2": true, "leaves 1 of those points dry": true,
 		"1 surveyed height with an RMSE of 0.10 m": true, "Flood &lt;May&gt;, of 1": true, "1 point, from 101.30": true, "0.30 at hill": true,
 	} {
 		if strings.Contains(page, text) != want {

@@ -22,6 +22,8 @@ const (
 	maxSurveyGap = 0.5
 	// fewestOfAFeature is how many cells of the channel, and of crests, a survey needs. About every second one shows a smoothed Muncie.
 	fewestOfAFeature = 5
+	// fewestCrestsAlone is as many points, for a survey that leaves the channel to observed levels.
+	fewestCrestsAlone = 2 * fewestOfAFeature
 	// maxObservedFloods each cost a job.
 	maxObservedFloods = 20
 )
@@ -75,10 +77,42 @@ func (l *loader) evidence() error {
 	}
 	lack := l.surveyLacks()
 	l.MayBeUnchecked, l.SurveyIsACheck = l.file.Terrain.Unchecked, lack == ""
-	if len(l.Observed) == 0 && !l.SurveyIsACheck {
+	if l.HasNoBanks = l.file.Terrain.NoBanks; l.HasNoBanks && len(l.file.Reaches)+l.surveyedCells("crest") > 0 {
+		return errors.New("terrain.no_banks says that the site has no bank or levee, but the study has a [[reach]] or a surveyed crest; remove that line")
+	}
+	switch {
+	case l.SurveyIsACheck:
+	case len(l.Observed) == 0:
 		l.needCheck(lack + ", or an [[observed]] flood or gauge's rating")
+	case !l.HasNoBanks:
+		l.needCrests()
 	}
 	return nil
+}
+
+// needCrests is for a terrain that only observed levels check. Those show a wrong unit, datum or channel, but a levee hardly moves
+// its river. Nor can the terrain say whether banks decide the loss, since the smoothing that lowers them hides them too.
+func (l *loader) needCrests() {
+	switch crests := l.surveyedCells("crest"); {
+	case crests >= fewestCrestsAlone:
+	case l.file.Terrain.Unchecked:
+		l.Unchecked = append(l.Unchecked, UncheckedBanks)
+	default:
+		l.need("under [terrain]: "+UncheckedLine, "Observed levels do not check banks and levees, and a terrain whose crests were smoothed away can fit them and give ten times the loss. "+
+			`Under [terrain], add survey = "survey.csv", with the columns x, y, ground_%s and feature, which says crest in at least %d cells (the study has %d). `+
+			"If no bank, levee or dune keeps water from any building, add no_banks = true instead. Or have the headline say that the crests are unchecked", l.elevation.Name, fewestCrestsAlone, crests)
+	}
+}
+
+// surveyedCells counts those that have a point of a feature.
+func (l *loader) surveyedCells(feature string) int {
+	cells := map[int]bool{}
+	for _, p := range l.Surveyed {
+		if strings.EqualFold(p.feature, feature) {
+			cells[p.Cell] = true
+		}
+	}
+	return len(cells)
 }
 
 // needCheck is for a terrain whose heights nothing confirms. It takes what would.
@@ -98,16 +132,7 @@ func (l *loader) surveyLacks() string {
 	if name == "" {
 		return "a terrain.survey with points in the channel and on crests"
 	}
-	cellsOf := func(feature string) int {
-		cells := map[int]bool{}
-		for _, p := range l.Surveyed {
-			if strings.EqualFold(p.feature, feature) {
-				cells[p.Cell] = true
-			}
-		}
-		return len(cells)
-	}
-	if channel, crest := cellsOf("channel"), cellsOf("crest"); min(channel, crest) < fewestOfAFeature {
+	if channel, crest := l.surveyedCells("channel"), l.surveyedCells("crest"); min(channel, crest) < fewestOfAFeature {
 		return fmt.Sprintf("%s a column feature that says channel for points in a channel's bed and crest for those on top of a bank, in at least %d cells each (it has %d and %d)",
 			name, fewestOfAFeature, channel, crest)
 	}

@@ -36,6 +36,7 @@ func (l *loader) refuseMissingFacts() error {
 // The things about a study's ground that may go unchecked.
 const (
 	UncheckedHeights = "heights"
+	UncheckedBanks   = "banks"
 	UncheckedDatum   = "datum"
 )
 

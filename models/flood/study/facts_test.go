@@ -52,6 +52,9 @@ func TestOneRefusalShowsEveryLineThatAStudyLacks(t *testing.T) {
 		}
 		return site
 	}
+	gauged := func(site brook.Site) brook.Site {
+		return site.Append("study.toml", "[[observed]]\npoint = [850, 450]\nrating = [[100, 102]]\n")
+	}
 	inTheEast := []int{750, 850, 950, 1050, 1150}
 	relief := func(xs ...int) brook.Site { return surveyed("Feature", "Channel", "crest", xs...) }
 	ofLevels := func(grounds string) brook.Site {
@@ -84,7 +87,11 @@ func TestOneRefusalShowsEveryLineThatAStudyLacks(t *testing.T) {
 		"depths, which need no ground":       {without(brook.Mapped("depth"), UncheckedLine).Replace("buildings.csv", "ground_m", "unread"), nil},
 		"a survey with no crest":             {surveyed("feature", "channel", "yard", inTheEast...), []string{"[terrain]unchecked"}},
 		"a survey that names no feature":     {surveyed("note", "a", "b", inTheEast...), []string{"[terrain]unchecked"}},
-		"a gauge":                            {without(rough(brook.New()), UncheckedLine).Append("study.toml", "[[observed]]\npoint = [850, 450]\nrating = [[100, 102]]\n"), nil},
+		"a gauge":                            {gauged(without(rough(brook.New()), UncheckedLine)), []string{"[terrain]unchecked"}},
+		"a gauge, and no banks":              {gauged(under(without(rough(brook.New()), UncheckedLine), "[terrain]", "no_banks = true")), nil},
+		"no banks, and no gauge":             {under(without(rough(brook.New()), UncheckedLine), "[terrain]", "no_banks = true"), []string{"[terrain]unchecked"}},
+		"a gauge and ten crests":             {gauged(surveyed("feature", "crest", "crest", inTheEast...)), nil},
+		"a gauge and five crests":            {gauged(surveyed("feature", "yard", "crest", inTheEast...)), []string{"[terrain]unchecked"}},
 	} {
 		if got := lacks(t, c.site); !slices.Equal(got, c.want) {
 			t.Errorf("%s lacks %v, want %v", name, got, c.want)
@@ -144,6 +151,7 @@ func TestStatedFactsThatCannotBeRightAreRefused(t *testing.T) {
 		"damage_begins is 25, but must lie between 1 and 10":         brook.Mapped("depth").Replace("study.toml", "begins = 10", "begins = 25"),
 		"damage_begins goes with maps":                               brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nraise_floors = 1\ndamage_begins = 2"),
 		"a gauge has point = [x, y] and rating":                      gauge("point = [850, 450]\nrating = [[100]]"),
+		"no_banks says that the site has no bank":                    under(brook.New(), "[terrain]", "no_banks = true\nsurvey = 's.csv'").Append("s.csv", "x,y,ground_m,feature\n850,550,102.5,crest\n"),
 		"in place of size":                                           gauge("point = [850, 450]\nrating = [[100, 102]]\nsize = 5"),
 		"has no terrain under it":                                    gauge("point = [-850, 450]\nrating = [[100, 102]]"),
 		"a rating's level is NaN":                                    gauge("point = [850, 450]\nrating = [[100, nan]]"),

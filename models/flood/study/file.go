@@ -35,6 +35,7 @@ type File struct {
 		Survey string     `toml:"survey"`
 
 		Datum     string `toml:"datum"`
+		NoBanks   bool   `toml:"no_banks"`
 		Unchecked bool   `toml:"unchecked"`
 	} `toml:"terrain"`
 

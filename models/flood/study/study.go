@@ -82,6 +82,7 @@ type Study struct {
 	Observed            []Observation
 	Unread              []Unread
 	SurveyIsACheck      bool     // of the terrain, by itself
+	HasNoBanks          bool     // as the study file states
 	MayBeUnchecked      bool     // by the study file
 	Unchecked           []string // what is so, such as UncheckedHeights
 	Sources             []Source // the study file first
