@@ -11,7 +11,7 @@ Four known bugs were left, and each record showed two runs that the servers cann
 
 ## What was chosen
 
-**Copies wait for `tidepool recover`.** It takes the same survey as for a restore, and one function, `Survey.Check`, decides on both. A coordinator stands in the way if it is silent, empty, damaged or unknown to the copies, or if its tally shows later writes than its copy has. The operator gives that up by name. A disk in doubt no longer writes its tally, so this evidence outlasts a restart.
+**Copies wait for `tidepool recover`.** It takes the same survey as for a restore, and one function, `Survey.Check`, decides on both. A coordinator stands in the way if it is silent, empty, damaged or unknown to the copies, or if its tally shows later writes than its copy has. The operator gives that up by name, but the copies that go on must be a majority [without any that is behind its tally](bugs/old-copies-bring-back-a-token.md). A disk in doubt no longer writes its tally, so this evidence outlasts a restart.
 
 **The copies keep their epoch.** Receipts, peers' marks and the bucket's marks therefore still catch an operator who is wrong.
 
@@ -24,7 +24,7 @@ Only the chosen design was built.
 | Option | Why not |
 |---|---|
 | Confirming copies starts a new epoch, as a restore does | That voids every receipt. Old copies would then serve with a revoked token, where they now halt. Every move would also copy the whole bucket to a new folder. |
-| A folder that is behind its tally can only be restored | It is known to be old, so this is tempting. But the newer disks are behind too once earlier copies have run in their place, and putting them back would then cost a restore. |
+| An operator may let folders go on that are behind their tallies | This was built first, and brought revoked tokens back. |
 | `tidepool up` waits too | One person runs all of its disks, and names the folder. Unpacking a stored pool and starting it would stop working. It passes no `--lost`, so it still waits on folders that have gone back in time. |
 | Gateways and receipts go by exact epochs too | Earlier releases have not kept the lists, and a gateway that was down during `recover` would refuse every restore. They keep comparing generations. |
 

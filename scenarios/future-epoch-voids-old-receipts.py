@@ -30,6 +30,7 @@ for name in THREE:
     stop(name)
 for name in THREE:
     shutil.copytree(data(name), WORK / f"{name}.snapshot")
+    shutil.copy(POOL / name / "tally.v1", WORK / f"{name}.tally")
 start(*THREE)
 need(all_up(3), "the pool did not restart")
 for i, word in enumerate(WORDS):
@@ -48,6 +49,7 @@ for name in THREE:
 for name in THREE:
     shutil.rmtree(data(name))
     (WORK / f"{name}.snapshot").rename(data(name))
+    shutil.copy(WORK / f"{name}.tally", POOL / name / "tally.v1")  # or they would know that they are old, and only a restore would take them
 start(*THREE)
 go_on_from_copies()
 need(all_up(3), "the pool does not start on the snapshots")

@@ -1,4 +1,4 @@
-"""All coordinators run on earlier copies until a receipt halts the pool. Two of the three newer folders are put back, and all are restarted together.
+"""All coordinators' hosts go back to earlier copies, and run until a receipt halts the pool. Two of the three newer hosts are put back, and all are restarted together.
 After `recover`, the pool should resume with its sealed job. With --control, all three are put back."""
 import shutil
 import time
@@ -6,24 +6,36 @@ import time
 from harness.accounts import analyst
 from harness.jobs import integer_job
 from harness.machines import volunteers
-from harness.nodes import THREE, data, go_on_from_copies, new_pool, start_apart
+from harness.nodes import THREE, data, etc, go_on_from_copies, new_pool, start_apart
 from harness.script import CONTROL, WORK, need, stop, until, verdict
 from harness.status import all_up
+
+
+def keep(name: str, label: str) -> None:
+    for folder in data(name), etc(name):
+        shutil.copytree(folder, WORK / label / folder.name)
+
+
+def put_back(name: str, label: str) -> None:
+    for folder in data(name), etc(name):
+        shutil.rmtree(folder)
+        (WORK / label / folder.name).rename(folder)
+
 
 new_pool(apart=True)
 volunteers(3)
 analyst.must("submit", integer_job("first"), "--wait")
 stop(*THREE)
 for name in THREE:
-    shutil.copytree(data(name), WORK / f"{name}.copy")
+    keep(name, "earlier")
 start_apart(*THREE)
 need(all_up(3), "the pool did not start again")
 sealed = analyst.must("submit", integer_job("second", seed=2), "--wait")["job"]
 time.sleep(1)
 stop(*THREE)
 for name in THREE:
-    data(name).rename(WORK / f"{name}.newer")
-    (WORK / f"{name}.copy").rename(data(name))
+    keep(name, "newer")
+    put_back(name, "earlier")
 start_apart(*THREE)
 go_on_from_copies()
 need(all_up(3), "the copies did not resume")
@@ -35,8 +47,7 @@ for name in THREE:
 
 stop(*THREE)
 for name in THREE if CONTROL else THREE[:2]:
-    data(name).rename(WORK / f"{name}.rolled-back")
-    (WORK / f"{name}.newer").rename(data(name))
+    put_back(name, "newer")
 start_apart(*THREE)
 if CONTROL:
     go_on_from_copies()

@@ -172,13 +172,15 @@ func (s Survey) Surveyed() replica.Surveyed {
 	return surveyed
 }
 
-// Voters returns the coordinators that have a sound disk of the group, or a copy of one, and so go on together.
+// Voters returns the coordinators that have a sound disk of the group, or a copy of one, and so go on together. A copy that is
+// known to lack later writes is never among them: those may have taken rights away, which only a restore makes up for.
 func (s Survey) Voters() (voters []Finding) {
 	return slices.DeleteFunc(slices.Clone(s.Findings), func(f Finding) bool { return !s.goesOn(f) })
 }
 
 func (s Survey) goesOn(f Finding) bool {
-	sound := f.answer.Standing == replica.Fit || f.IsCopy()
+	mayReviveRights := f.answer.WentBack && !s.Staged
+	sound := f.answer.Standing == replica.Fit || f.IsCopy() && !mayReviveRights
 	return sound && f.answer.Votes && f.answer.Group == s.Group && s.Findings[0].answer.Voters[f.Name] == f.Address
 }
 
@@ -193,7 +195,7 @@ func (s Survey) mayHaveMore(f Finding) bool {
 	case s.Staged: // the restore has answered for the disks that were emptied
 		return f.answer.Standing != replica.Blank && f.answer.Group != s.Group
 	case s.goesOn(f):
-		return f.answer.WentBack
+		return false
 	default:
 		return hadVote || f.answer.Standing != replica.Blank
 	}
@@ -234,12 +236,23 @@ func (s Survey) Check() error {
 	switch found := strings.Join(obstacles, "; "); {
 	case s.Staged && found != "":
 		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
+	case !s.Staged && !areMost(voters):
+		return fmt.Errorf("too few coordinators have sound data folders to go on: %s. Start them on their newest data folders, or restore the pool from the newest that you have", s.unsound())
 	case found != "":
 		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
-	case !s.Staged && !areMost(voters):
-		return errors.New("too few coordinators have sound data folders to go on: start more of them, or restore the pool from the newest folder")
 	}
 	return nil
+}
+
+// unsound says what the coordinators hold that cannot go on.
+func (s Survey) unsound() string {
+	var found []string
+	for _, f := range s.Findings {
+		if !s.goesOn(f) {
+			found = append(found, fmt.Sprint(f.Host, " ", f.Holds))
+		}
+	}
+	return strings.Join(found, "; ")
 }
 
 // wordFor returns the host's name, unless it has none, or has had it at another address too.

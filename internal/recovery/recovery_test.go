@@ -120,7 +120,7 @@ func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
 		"damaged":                   {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
 		"a learner":                 {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
 		"other data":                {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
-		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack = true }) }, "c1", 3},
+		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack = true }) }, "c1", 2},
 		"a later host that is down": {func(w world) { w.change("c:1", formerly("c4", "d:1")) }, "c4", 3},
 		"a later host that is up": {func(w world) {
 			w.change("c:1", formerly("c4", "d:1"))
@@ -157,6 +157,18 @@ func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
 	delete(w, "c:1")
 	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "too few") {
 		t.Errorf("alone: %v", err)
+	}
+}
+
+func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
+	w := movedPool()
+	for _, address := range []string{"a:1", "c:1"} {
+		w.change(address, func(h *Holding) { h.WentBack = true })
+	}
+	for _, lost := range [][]string{nil, {"c1", "c3"}} {
+		if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "restore the pool") || strings.Contains(err.Error(), "--lost") {
+			t.Errorf("with %v given up: %v", lost, err)
+		}
 	}
 }
 

@@ -1,9 +1,10 @@
 """An analyst is revoked. The coordinator goes back to a copy of its data folder from before that, and the gateway is set up afresh.
-The coordinator knows that it has had later writes, and the operator gives those up. The revoked token must not work. In the control the gateway keeps its notes."""
+The coordinator knows that it has had later writes, so no word of the operator's may let it go on. After the restore that `recover` asks for,
+the revoked token must not work. In the control the gateway keeps its notes."""
 import shutil
 
 from harness.accounts import Account, operator
-from harness.nodes import data, etc, go_on_from_copies, new_pool, start, start_apart
+from harness.nodes import data, etc, new_pool, start, start_apart
 from harness.script import CONTROL, WORK, need, stop, until, verdict
 
 new_pool(["c1"], apart=True)
@@ -19,7 +20,15 @@ if not CONTROL:
     shutil.rmtree(etc("g1"))
     shutil.rmtree(data("g1"))
 start_apart("c1", "g1")
-go_on_from_copies()
+host = "--config", etc("c1"), "--data", data("c1")
+refusal = operator.call("recover", *host, "--lost", "c1").get("error")
+if refusal:
+    need("restore the pool" in refusal, refusal)
+    stop("c1")
+    data("c1").rename(WORK / "old")
+    operator.restore(WORK / "old", *host)
+    start("c1")
+    operator.insist("recover", *host)
 need(until(30, lambda: leaver.request("GET", "/jobs")[0] in (200, 401, 423)), "the pool did not start")
 status = leaver.request("GET", "/jobs")[0]
 verdict(status != 200, f"the revoked token gets {status}")
