@@ -9,6 +9,7 @@
 package bundle
 
 import (
+	"bytes"
 	"cmp"
 	_ "embed"
 	"fmt"
@@ -35,10 +36,14 @@ const (
 	wholeArchive = "the archive"
 )
 
-// readme is part of the format, like all that a reader sees: no edit goes unnoticed.
+// firstReadme is part of the format, like all that a reader sees: no edit goes unnoticed.
 //
 //go:embed README.txt
-var readme []byte
+var firstReadme []byte
+
+func readmeOf(seal Seal) []byte {
+	return bytes.Replace(firstReadme, []byte("version 1"), fmt.Append(nil, "version ", seal.Version()), 1)
+}
 
 // PartError says which part of an export is wrong, and how.
 type PartError struct {

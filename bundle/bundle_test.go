@@ -343,6 +343,7 @@ func FuzzReadResealed(f *testing.F) {
 
 func FuzzVerify(f *testing.F) {
 	f.Add(bundle.Sign(nil, sampleJob().Seal(f)))
+	f.Add(bundle.Sign(nil, sampleJob().At(f, 3).Seal(f)))
 	f.Fuzz(func(t *testing.T, signed []byte) {
 		if seal, err := bundle.Verify(signed); err == nil && seal.PoolKey == nil && !bytes.Equal(bundle.Sign(nil, seal), signed) {
 			t.Fatal("a seal has two texts")

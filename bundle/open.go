@@ -130,6 +130,7 @@ func (e *Export) checkFiles() error {
 	for _, name := range []string{readmePart, sealPart, signaturePart, subtreesPart, outputsPart} {
 		known[name] = true
 	}
+	readme := readmeOf(e.Seal)
 	if err := e.archive.check(readmePart, uint64(len(readme)), contract.HashOf(readme)); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// sealMagic is the seal's first line. It also keeps a seal from being taken for anything else that the pool signs.
-	sealMagic = "tidepool/1/seal\n"
+	// sealMagic is the seal's first line, with its version. It also keeps a seal from being taken for anything else that the pool signs.
+	sealMagic = "tidepool/%v/seal\n"
 	// maxLabelRunes keeps a seal well within maxSealBytes.
 	maxLabelRunes = 256
 	maxSealBytes  = 4096
@@ -39,6 +40,8 @@ type Seal struct {
 	// Subtrees is from [SubtreesHash].
 	Subtrees contract.Hash `json:"subtrees_hash"`
 	Result   contract.Hash `json:"result_hash"`
+	// LeastLevel says, with the contract, which subtrees those are.
+	LeastLevel reduce.LeastLevel `json:"least_level,omitempty"`
 
 	// PoolKey is set by [Sign]. It is nil if nobody signed.
 	PoolKey PublicKey `json:"pool_key,omitempty"`
@@ -63,7 +66,7 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 }
 
 // SubtreesHash returns SHA-256("tidepool/1/subtrees/" ‖ each hash), given the
-// hash of each kept subtree's encoded value, in the order of reduce.Kept.
+// hash of each kept subtree's encoded value, in the order of [reduce.LeastLevel.Kept].
 func SubtreesHash(values []contract.Hash) contract.Hash {
 	message := []byte("tidepool/1/subtrees/")
 	for _, hash := range values {
@@ -101,10 +104,20 @@ func (s Seal) Text() []byte {
 	if s.PoolKey != nil {
 		key = s.PoolKey.String()
 	}
-	return fmt.Appendf(nil, sealMagic+
-		"job: %s\nname: %s\nassurance: %s\nsealed-at: %s\ncontract: %v\nsubmitted-kernel: %v\nsubtrees: %v\nresult: %v\npool-key: %s\n",
-		label(s.Job), label(s.Name), label(s.Assurance), s.SealedAt.UTC().Format(timeLayout),
-		s.Contract, s.Submitted, s.Subtrees, s.Result, key)
+	text := fmt.Appendf(nil, sealMagic+"job: %s\nname: %s\nassurance: %s\nsealed-at: %s\ncontract: %v\nsubmitted-kernel: %v\n",
+		s.Version(), label(s.Job), label(s.Name), label(s.Assurance), s.SealedAt.UTC().Format(timeLayout), s.Contract, s.Submitted)
+	if s.LeastLevel > 0 {
+		text = fmt.Appendf(text, "least-level: %d\n", s.LeastLevel)
+	}
+	return fmt.Appendf(text, "subtrees: %v\nresult: %v\npool-key: %s\n", s.Subtrees, s.Result, key)
+}
+
+// Version returns that of the seal and its export. It is the lowest that can hold them, so that older replayers read all that they can.
+func (s Seal) Version() int {
+	if s.LeastLevel > 0 {
+		return 2
+	}
+	return 1
 }
 
 // label makes a user's text one short line that cannot steer a terminal.
@@ -117,12 +130,16 @@ func label(text string) string {
 	}, text))
 }
 
-var sealPattern = regexp.MustCompile("^" + sealMagic +
-	"job: (.*)\nname: (.*)\nassurance: (.*)\nsealed-at: (.*)\ncontract: (.*)\nsubmitted-kernel: (.*)\nsubtrees: (.*)\nresult: (.*)\npool-key: (.*)\n")
+var (
+	magicPattern = regexp.MustCompile("^" + fmt.Sprintf(sealMagic, "[12]"))
+	sealPattern  = regexp.MustCompile(magicPattern.String() + "job: (.*)\nname: (.*)\nassurance: (.*)\nsealed-at: (.*)\ncontract: (.*)\nsubmitted-kernel: (.*)\n" +
+		"(?:least-level: (.*)\n)?subtrees: (.*)\nresult: (.*)\npool-key: (.*)\n")
+)
 
-func parseSeal(text []byte) (Seal, error) {
-	if !bytes.HasPrefix(text, []byte(sealMagic)) {
-		return Seal{}, fmt.Errorf("is not a version 1 seal: it starts with %.20q", text)
+// ParseSeal is the inverse of [Seal.Text].
+func ParseSeal(text []byte) (Seal, error) {
+	if !magicPattern.Match(text) {
+		return Seal{}, fmt.Errorf("is not a seal of version 1 or 2: it starts with %.20q", text)
 	}
 	field := sealPattern.FindSubmatch(text)
 	if field == nil {
@@ -131,10 +148,13 @@ func parseSeal(text []byte) (Seal, error) {
 	s := Seal{Job: string(field[1]), Name: string(field[2]), Assurance: string(field[3])}
 	// A field that fails to parse is written back differently, which is caught below.
 	s.SealedAt, _ = time.Parse(timeLayout, string(field[4]))
-	for i, hash := range []*contract.Hash{&s.Contract, &s.Submitted, &s.Subtrees, &s.Result} {
-		_ = hash.UnmarshalText(field[5+i])
-	}
-	_ = s.PoolKey.UnmarshalText(field[9])
+	_ = s.Contract.UnmarshalText(field[5])
+	_ = s.Submitted.UnmarshalText(field[6])
+	level, _ := strconv.ParseUint(string(field[7]), 10, 8)
+	s.LeastLevel = min(reduce.LeastLevel(level), reduce.MaxLeastLevel)
+	_ = s.Subtrees.UnmarshalText(field[8])
+	_ = s.Result.UnmarshalText(field[9])
+	_ = s.PoolKey.UnmarshalText(field[10])
 	if !bytes.Equal(s.Text(), text) {
 		return Seal{}, errors.New("has a malformed line")
 	}
@@ -142,7 +162,7 @@ func parseSeal(text []byte) (Seal, error) {
 }
 
 func verifySeal(text, signature []byte) (Seal, error) {
-	seal, err := parseSeal(text)
+	seal, err := ParseSeal(text)
 	switch {
 	case err != nil:
 		return Seal{}, &PartError{sealPart, err}
@@ -160,19 +180,24 @@ func verifySeal(text, signature []byte) (Seal, error) {
 
 // SealOf returns the hashes of a seal, given each kept subtree's encoded value. The caller adds the labels.
 func SealOf(c *contract.Contract, submitted contract.Hash, values [][]byte) (Seal, error) {
-	if kept := len(reduce.Kept(c)); len(values) != kept {
+	return SealAt(0, c, submitted, values)
+}
+
+// SealAt is [SealOf] for the subtrees that are kept at some least level.
+func SealAt(least reduce.LeastLevel, c *contract.Contract, submitted contract.Hash, values [][]byte) (Seal, error) {
+	if kept := len(least.Kept(c)); len(values) != kept {
 		return Seal{}, fmt.Errorf("the job keeps %d subtrees, not %d", kept, len(values))
 	}
-	seal, _, err := foldKept(c, func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil })
+	seal, _, err := foldKept(c, least, func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil })
 	seal.Submitted = submitted
 	return seal, err
 }
 
 // foldKept asks for each kept subtree's encoded value in turn, and returns the root and the hashes that follow from them.
-func foldKept(c *contract.Contract, value func(int, reduce.Block) ([]byte, error)) (Seal, *reduce.Value, error) {
+func foldKept(c *contract.Contract, least reduce.LeastLevel, value func(int, reduce.Block) ([]byte, error)) (Seal, *reduce.Value, error) {
 	folder := reduce.NewFolder(c, 0)
 	var hashes []contract.Hash
-	for i, block := range reduce.Kept(c) {
+	for i, block := range least.Kept(c) {
 		encoded, err := value(i, block)
 		if err == nil {
 			err = folder.AddEncoded(block, encoded)
@@ -186,5 +211,5 @@ func foldKept(c *contract.Contract, value func(int, reduce.Block) ([]byte, error
 	if err != nil {
 		return Seal{}, nil, err
 	}
-	return Seal{Contract: c.Hash(), Subtrees: SubtreesHash(hashes), Result: reduce.ResultHash(c, root)}, root, nil
+	return Seal{Contract: c.Hash(), Subtrees: SubtreesHash(hashes), Result: reduce.ResultHash(c, root), LeastLevel: least}, root, nil
 }

@@ -24,7 +24,7 @@ type Subtree struct {
 func (e *Export) scanSubtrees(read func(index int, block reduce.Block, value *io.LimitedReader) error) error {
 	return e.archive.use(subtreesPart, math.MaxUint64, func(part io.Reader, partSize uint64) error {
 		body := bufio.NewReader(part)
-		for i, block := range reduce.Kept(e.Contract) {
+		for i, block := range e.Seal.LeastLevel.Kept(e.Contract) {
 			var size uint64
 			if err := binary.Read(body, binary.BigEndian, &size); err != nil {
 				return fmt.Errorf("%v: %w", block, err)
@@ -91,4 +91,24 @@ func (e *Export) foldSubtrees() error {
 		return refuse(subtreesPart, "folds to the result %.12s…, but %s says %.12s…", got, sealPart, e.Seal.Result)
 	}
 	return nil
+}
+
+// SubtreesAt returns the subtrees that the export would have at a least level no lower than its own.
+func (e *Export) SubtreesAt(least reduce.LeastLevel) (subtrees []Subtree, err error) {
+	kept := least.Kept(e.Contract)
+	if len(kept) >= len(e.Subtrees) {
+		return e.Subtrees, nil
+	}
+	folder := reduce.NewFolder(e.Contract, 0)
+	err = e.EachSubtree(func(i int, encoded []byte) error {
+		block := kept[len(subtrees)]
+		if err := folder.AddEncoded(e.Subtrees[i].Block, encoded); err != nil || folder.Next() < block.End() {
+			return err
+		}
+		value, err := folder.Encode()
+		subtrees = append(subtrees, Subtree{block, contract.HashOf(value)})
+		folder.Reset(block.End())
+		return err
+	})
+	return subtrees, err
 }

@@ -29,7 +29,7 @@ type Source struct {
 	// Origin returns the job that made a kept input's files. It needs no seal or subtrees, but has Submitted: the hash of its kernel as submitted.
 	Origin    func(input int) (Source, error)
 	Submitted contract.Hash
-	// Subtree returns the encoded value of reduce.Kept(Contract)[index]. It is called once for each, in order.
+	// Subtree returns the encoded value of one of the subtrees that the seal keeps. It is called once for each, in order.
 	Subtree func(index int, block reduce.Block) ([]byte, error)
 	// ReadsTwice has each kernel and input looked at before it is written, so that one with ZIP records that readers would
 	// refuse is wrapped in Deflate. A pool cannot set it: its jobs keep their bytes, and its downloads must not stand still.
@@ -51,7 +51,7 @@ func Write(w io.Writer, source Source) error {
 	if out.holders, err = chooseHolders(source, seal.PoolKey != nil); err != nil {
 		return fmt.Errorf("exporting the inputs: %w", err)
 	}
-	out.bytes(readmePart, readme)
+	out.bytes(readmePart, readmeOf(seal))
 	out.bytes(sealPart, text)
 	if seal.PoolKey != nil {
 		out.bytes(signaturePart, signature)
@@ -136,7 +136,7 @@ func (w *writer) blob(name string, of Source, hash contract.Hash) {
 // subtrees writes each kept value after its size, which is 8 big-endian bytes.
 func (w *writer) subtrees(body io.Writer) (err error) {
 	var sealed Seal
-	sealed, w.root, err = foldKept(w.source.Contract, func(i int, block reduce.Block) ([]byte, error) {
+	sealed, w.root, err = foldKept(w.source.Contract, w.seal.LeastLevel, func(i int, block reduce.Block) ([]byte, error) {
 		encoded, err := w.source.Subtree(i, block)
 		if err == nil {
 			err = binary.Write(body, binary.BigEndian, uint64(len(encoded)))

@@ -56,12 +56,25 @@ func Largest(start, end uint64, maxLevel uint8) Block {
 	return Block{Start: start, Level: uint8(level)}
 }
 
+// A LeastLevel is the level that a job's equal-sized kept subtrees have at least, however short the job.
+// A pool raises it to store fewer values. It decides how finely a result can be checked, and never the result.
+type LeastLevel uint8
+
+// MaxLeastLevel keeps a sample of a large job far smaller than the job.
+const MaxLeastLevel LeastLevel = 10
+
+// Kept is [LeastLevel.Kept] at level zero.
+func Kept(c *contract.Contract) []Block { return LeastLevel(0).Kept(c) }
+
+// KeptLevel is [LeastLevel.KeptLevel] at level zero.
+func KeptLevel(c *contract.Contract, shards uint64) uint8 { return LeastLevel(0).KeptLevel(c, shards) }
+
 // Kept returns the subtrees that are kept with a sealed job, in order:
 // equal-sized ones, then the ragged right edge as its whole subtrees. There are
-// fewer than [MaxKept] when values are large. Each lies inside one kept subtree
-// of any longer job with the same outputs, so a job can be extended.
-func Kept(c *contract.Contract) []Block {
-	level := KeptLevel(c, c.Shards)
+// fewer than [MaxKept] when values are large. Each lies inside one kept subtree of any
+// longer job with the same outputs and no lower least level, so a job can be extended.
+func (least LeastLevel) Kept(c *contract.Contract) []Block {
+	level := least.KeptLevel(c, c.Shards)
 	blocks := make([]Block, 0, c.Shards>>level+uint64(level))
 	for start := uint64(0); start < c.Shards; {
 		block := Largest(start, c.Shards, level)
@@ -72,13 +85,13 @@ func Kept(c *contract.Contract) []Block {
 }
 
 // KeptLevel returns the level of the equal-sized kept subtrees of a job with c's outputs and so many shards.
-func KeptLevel(c *contract.Contract, shards uint64) uint8 {
+func (least LeastLevel) KeptLevel(c *contract.Contract, shards uint64) uint8 {
 	values := uint64(0)
 	for _, output := range c.Outputs {
 		values += output.Width()
 	}
 	limit := min(MaxKept-maxEdge, keptValues/values)
-	level := uint8(0)
+	level := uint8(least)
 	// The edge is left out of the test, so that the level never falls as a job grows.
 	for shards>>level > limit {
 		level++
@@ -91,8 +104,8 @@ func RoomFor(c *contract.Contract, concatBytes float64) uint64 {
 	return MaxKeptBytes(c) + 2*uint64(min(concatBytes*float64(c.Shards), contract.MaxPoolConcatBytes))
 }
 
-// MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together. It leaves
-// out concat outputs, whose size no contract shows.
+// MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together, at any [LeastLevel].
+// It leaves out concat outputs, whose size no contract shows.
 func MaxKeptBytes(c *contract.Contract) uint64 {
 	level := KeptLevel(c, c.Shards)
 	bytes := c.Shards>>level*MaxFixedBytes(c, level) + MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))

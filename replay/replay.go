@@ -8,6 +8,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,13 +106,20 @@ func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record
 }
 
 // Compare checks an export against another of the same contract, such as a second pool's.
+// If one keeps smaller subtrees, they are first added up to the other's.
 func Compare(export, other *bundle.Export) error {
 	if differences := contract.Diff(export.Contract, other.Contract); len(differences) > 0 {
 		return fmt.Errorf("the two contracts differ in %s", differences[0].Field)
 	}
-	for i, subtree := range export.Subtrees {
-		if other.Subtrees[i] != subtree {
-			return &Mismatch{Subtree: subtree, Computed: other.Subtrees[i].Hash}
+	least := max(export.Seal.LeastLevel, other.Seal.LeastLevel)
+	ours, ourErr := export.SubtreesAt(least)
+	theirs, theirErr := other.SubtreesAt(least)
+	if err := cmp.Or(ourErr, theirErr); err != nil {
+		return err
+	}
+	for i, subtree := range ours {
+		if theirs[i] != subtree {
+			return &Mismatch{Subtree: subtree, Computed: theirs[i].Hash}
 		}
 	}
 	return nil

@@ -165,10 +165,10 @@ export const jobSeed = (seed) => sha256("tidepool/1/seed/", seed);
 /** @param {string} seed @param {number} shard */
 export const shardSeed = (seed, shard) => sha256(jobSeed(seed), u64(shard));
 
-/** @param {number} shards @param {number} width @returns {Span[]} */
-export function keptSubtrees(shards, width) {
+/** @param {number} shards @param {number} width @param {number} leastLevel @returns {Span[]} */
+export function keptSubtrees(shards, width, leastLevel) {
   const limit = Math.min(MAX_EQUAL_SUBTREES, Math.floor(MAX_VALUES / width));
-  let size = 1;
+  let size = 2 ** leastLevel;
   while (Math.floor(shards / size) > limit) size *= 2;
   const kept = [];
   for (let start = 0; start < shards; start += size) {

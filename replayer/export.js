@@ -23,7 +23,11 @@ import { ARCHIVE, Archive } from "./zip.js";
  * @typedef {Parts & {path: string}} Export
  */
 
-const README_HASH = "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6";
+/** By the version of the seal. @type {Record<string, string>} */
+const README_HASHES = {
+  1: "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6",
+  2: "88cddb112bc29b583bdbf7ff024546212fe3693029f80c26472283823a9d6a34",
+};
 const MAX_TEXT_BYTES = 4096;
 const MAX_CONTRACT_BYTES = 2 ** 20;
 const MAX_SOURCES = 1024;
@@ -50,12 +54,12 @@ function readParts(archive) {
     return checking(name, () => check(archive.unpack(name, maxBytes)));
   };
 
-  part("README.txt", MAX_TEXT_BYTES, hashing(README_HASH));
   const [seal, statement] = part(
     "seal.txt",
     MAX_TEXT_BYTES,
     (bytes) => /** @type {const} */ ([parseSeal(bytes), bytes]),
   );
+  part("README.txt", MAX_TEXT_BYTES, hashing(README_HASHES[seal.version]));
   if (seal.poolKey !== "none") part("seal.sig", 64, (bytes) => checkSignature(seal.poolKey, statement, bytes));
   /** @type {Map<string, Recipe>} */
   const sources = new Map();
@@ -153,7 +157,7 @@ function hashing(hash) {
 /** @param {Seal} seal @param {Contract} contract @param {Buffer} bytes */
 function readSubtrees(seal, contract, bytes) {
   const r = new Reader(bytes);
-  const kept = keptSubtrees(contract.shards, width(contract.outputs));
+  const kept = keptSubtrees(contract.shards, width(contract.outputs), Number(seal.leastLevel ?? 0));
   const subtrees = kept.map((span) => ({ ...span, encoding: r.take(r.u64()) }));
   r.end();
   const hash = hexHash("tidepool/1/subtrees/", ...subtrees.map(({ encoding }) => sha256(encoding)));

@@ -97,8 +97,11 @@ func printDifferences(cmd *cobra.Command, first, second jobSource) error {
 	result := map[string]any{"same_contract": len(differences) == 0, "contract_hashes": hashes, "differences": differences}
 	twoResults := len(differences) == 0 && first.export != nil && second.export != nil
 	if twoResults {
-		if mismatch, ok := errors.AsType[*replay.Mismatch](replay.Compare(first.export, second.export)); ok {
+		err := replay.Compare(first.export, second.export)
+		if mismatch, ok := errors.AsType[*replay.Mismatch](err); ok {
 			return fmt.Errorf("MISMATCH: the contracts are the same, but the exports are not: the first subtree that differs is %v", mismatch.Subtree.Block)
+		} else if err != nil {
+			return err
 		}
 		result["result_hash"] = first.export.Seal.Result
 	}

@@ -100,6 +100,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	tableExportVectors(t, save)
 	workdirExportVectors(t, save)
 	clockExportVectors(t, save)
+	levelExportVectors(t, save)
 	return vectors
 }
 
@@ -108,11 +109,17 @@ type brokenExport struct {
 	archive    []byte
 }
 
-// brokenExports each have one fault. None is ever run, so their kernels are only an empty module.
-func brokenExports(t *testing.T) (all []brokenExport) {
+// emptyModuleJob is for exports that are refused, and so never run.
+func emptyModuleJob(t *testing.T) exporttest.Job {
 	job := runJob(t, "one", 3)
 	job.Submitted, job.Admitted = []byte("\x00asm\x01\x00\x00\x00"), []byte("\x00asm\x01\x00\x00\x00")
 	job.Contract.Kernel = contract.HashOf(job.Admitted)
+	return job
+}
+
+// brokenExports each have one fault.
+func brokenExports(t *testing.T) (all []brokenExport) {
+	job := emptyModuleJob(t)
 	archive := job.Export(t, exporttest.Key)
 	good := exporttest.Unpack(t, archive)
 	add := func(name, part string, entries exporttest.Entries) {

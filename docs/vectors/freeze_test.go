@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 var freeze = flag.Bool("freeze", false, "write the vectors anew, which only a new version of the format may do")
@@ -24,10 +25,11 @@ func TestFreeze(t *testing.T) {
 	for i, seed := range []string{"", "16", "-1", "20270104", "crue centennale ≈ 水 🌊"} {
 		vectors.Seeds = append(vectors.Seeds, computeSeeds(seed, []uint64{0, 1, 258, 1_999_999, contract.MaxShards - 1}[i]))
 	}
-	for _, size := range [][2]int{
+	for _, size := range [][3]int{
 		{1, 1}, {4066, 1}, {4067, 1}, {8133, 1}, {100_000, 682}, {2_000_000, 682}, {2_000_000, 2682}, {1000, 250_000}, {7, 1 << 23}, {1<<30 - 1, 1},
+		{1, 1, 5}, {31, 1, 5}, {100, 682, 5}, {4067, 1, 1}, {2_000_000, 682, 5}, {2_000_000, 682, 10},
 	} {
-		vectors.Kept = append(vectors.Kept, computeKept(uint64(size[0]), uint32(size[1])))
+		vectors.Kept = append(vectors.Kept, computeKept(uint64(size[0]), uint32(size[1]), reduce.LeastLevel(size[2])))
 	}
 	if err := os.WriteFile("index.json", append(must(json.MarshalIndent(vectors, "", " ")), '\n'), 0o644); err != nil {
 		t.Fatal(err)

@@ -50,11 +50,12 @@ type contractVector struct {
 }
 
 type keptVector struct {
-	Shards    uint64 `json:"shards"`
-	Width     uint32 `json:"width"`
-	Count     int    `json:"count"`
-	Level     uint8  `json:"level"`
-	LastLevel uint8  `json:"last_level"`
+	Shards     uint64            `json:"shards"`
+	Width      uint32            `json:"width"`
+	LeastLevel reduce.LeastLevel `json:"least_level,omitempty"`
+	Count      int               `json:"count"`
+	Level      uint8             `json:"level"`
+	LastLevel  uint8             `json:"last_level"`
 }
 
 type treeVector struct {
@@ -124,9 +125,9 @@ func computeSeeds(seed string, shard uint64) seedVector {
 	return seedVector{seed, shard, c.JobSeed(), c.ShardSeed(shard)}
 }
 
-func computeKept(shards uint64, width uint32) keptVector {
-	kept := reduce.Kept(&contract.Contract{Shards: shards, Outputs: []contract.Output{{Length: width}}})
-	return keptVector{shards, width, len(kept), kept[0].Level, kept[len(kept)-1].Level}
+func computeKept(shards uint64, width uint32, least reduce.LeastLevel) keptVector {
+	kept := least.Kept(&contract.Contract{Shards: shards, Outputs: []contract.Output{{Length: width}}})
+	return keptVector{shards, width, least, len(kept), kept[0].Level, kept[len(kept)-1].Level}
 }
 
 func computeTree(v treeVector) treeAnswer {
@@ -172,7 +173,7 @@ func TestIndex(t *testing.T) {
 		same(v.Why, err != nil, v.Refuse)
 	}
 	for _, v := range vectors.Kept {
-		same("kept", computeKept(v.Shards, v.Width), v)
+		same("kept", computeKept(v.Shards, v.Width, v.LeastLevel), v)
 	}
 	for _, v := range vectors.Trees {
 		same(v.Why, computeTree(v), v.treeAnswer)

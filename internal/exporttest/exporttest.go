@@ -32,7 +32,8 @@ type Job struct {
 	// Kept has the kept inputs instead.
 	Kept map[string]Kept
 	// Values are the kept subtrees. They need not be true.
-	Values [][]byte
+	Values     [][]byte
+	LeastLevel reduce.LeastLevel
 	// NamesSources seals it as releases from 0.7.0 on do.
 	NamesSources bool
 }
@@ -50,10 +51,27 @@ func check(t testing.TB, err error) {
 	}
 }
 
+// At returns the job with its values added up to the subtrees of a higher least level.
+func (j Job) At(t testing.TB, least reduce.LeastLevel) Job {
+	t.Helper()
+	blocks, values := j.LeastLevel.Kept(j.Contract), j.Values
+	j.LeastLevel, j.Values = least, nil
+	for _, kept := range least.Kept(j.Contract) {
+		folder := reduce.NewFolder(j.Contract, kept.Start)
+		for ; folder.Next() < kept.End(); blocks, values = blocks[1:], values[1:] {
+			check(t, folder.AddEncoded(blocks[0], values[0]))
+		}
+		value, err := folder.Encode()
+		check(t, err)
+		j.Values = append(j.Values, value)
+	}
+	return j
+}
+
 // Seal returns the job's seal, with fixed labels.
 func (j Job) Seal(t testing.TB) bundle.Seal {
 	t.Helper()
-	seal, err := bundle.SealOf(j.Contract, contract.HashOf(j.Submitted), j.Values)
+	seal, err := bundle.SealAt(j.LeastLevel, j.Contract, contract.HashOf(j.Submitted), j.Values)
 	check(t, err)
 	seal.Job, seal.Name, seal.Assurance, seal.SealedAt = "1", "test ≈ 水", "standard", time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
 	if j.NamesSources {

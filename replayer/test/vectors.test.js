@@ -49,7 +49,7 @@ const checks = {
     (v.refuse ? assert.throws : assert.doesNotThrow)(decode, Invalid);
   },
   kept(v) {
-    const levels = keptSubtrees(v.shards, v.width).map(({ size }) => Math.log2(size));
+    const levels = keptSubtrees(v.shards, v.width, v.least_level ?? 0).map(({ size }) => Math.log2(size));
     assert.deepEqual([levels.length, levels[0], levels.at(-1)], [v.count, v.level, v.last_level]);
   },
   trees(v) {
