@@ -47,11 +47,17 @@ func fitOf(name string, s *study.Study, points []study.Point, depths, nearest []
 	return fit
 }
 
+// evidence is what the evidence says, if there is any, and the jobs of the observed floods.
+type evidence struct {
+	found *Calibration
+	jobs  []*Job
+}
+
 // calibrate solves each observed flood on the solver's cells, and refuses a study that misses one. That comes before all its other floods.
-func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study) error {
-	s := p.study
+func (p planner) calibrate(ctx context.Context, cells *laidCells) (evidence, error) {
+	s := cells.asRead
 	if len(s.Surveyed)+len(s.Observed) == 0 {
-		return nil
+		return evidence{}, nil
 	}
 	var floods []study.ObservedFlood
 	for _, observation := range s.Observed {
@@ -63,10 +69,10 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, flood := range floods {
-		site := solved.Scenarios[0].Site
+		site := cells.solved.Scenarios[0].Site
 		site.Plots = nil
 		for _, point := range flood.Points {
-			spot := plan.Scenarios[0].layout.Spot(point.Cell)
+			spot := cells.terrains[0].layout.Spot(point.Cell)
 			site.Plots = append(site.Plots, sim.Plot{Spot: spot, Ground: spot.Bed})
 		}
 		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &site, Outputs: map[string]output{
@@ -79,9 +85,13 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return evidence{}, err
 	}
-	plan.Calibration, plan.Trials = c, append(plan.Trials, jobs...)
+	return evidence{c, jobs}, c.addFloods(s, jobs)
+}
+
+// addFloods takes the job of each of a study's observed floods, and returns why they refuse it.
+func (c *Calibration) addFloods(s *study.Study, jobs []*Job) error {
 	for _, observation := range s.Observed {
 		var points []study.Point
 		var depths, nearest []float64

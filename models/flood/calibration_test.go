@@ -24,12 +24,13 @@ func calibrated(t *testing.T, path string) (*Calibration, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, plan := planner{s, t.TempDir(), Local{}}, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
-	solved, err := p.layCells(t.Context(), plan)
-	if err == nil {
-		err = p.calibrate(t.Context(), plan, solved)
+	p := planner{s, t.TempDir(), Local{}}
+	cells, err := p.layCells(t.Context())
+	if err != nil {
+		return nil, err
 	}
-	return plan.Calibration, err
+	evidence, err := p.calibrate(t.Context(), cells)
+	return evidence.found, err
 }
 
 func TestAnObservedFloodIsReadAsFloodSolveReadsIt(t *testing.T) {

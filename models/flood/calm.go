@@ -39,72 +39,61 @@ type LeftOut struct {
 	Rows []int   `json:"-"` // among the study's buildings, in order
 }
 
-// leavingOut makes the preparation of each scenario end with its portfolio rid of the buildings in the water.
-func (p planner) leavingOut(ctx context.Context, plan *Plan, prepare []func() error) {
-	if p.study.Scenarios[0].Maps != nil {
-		return
-	}
-	prepareBaseline := prepare[0]
-	find := sync.OnceValue(func() error {
-		if err := prepareBaseline(); err != nil {
-			return err
+// calmDays is what a study has found of the buildings in the water, and the jobs that showed it.
+type calmDays struct {
+	leftOut *LeftOut
+	inDoubt []int // the rows of those that are priced, though a calm day may wet them
+	jobs    []*Job
+}
+
+// outOf returns a scenario whose portfolio is rid of those buildings, if there are any.
+func (l *LeftOut) outOf(scenario study.Scenario) *study.Scenario {
+	if l != nil {
+		buildings := slices.Clone(scenario.Portfolio.Buildings)
+		for _, row := range l.Rows {
+			buildings[row].Structure, buildings[row].Contents = 0, 0
 		}
-		return p.findInTheWater(ctx, plan)
-	})
-	for i, before := range prepare {
-		prepare[i] = sync.OnceValue(func() (err error) {
-			if err = before(); err == nil {
-				err = find()
-			}
-			if err == nil && plan.LeftOut != nil {
-				leaveOut(&p.study.Scenarios[i].Portfolio, plan.LeftOut.Rows)
-			}
-			return err
-		})
+		scenario.Portfolio.Buildings = buildings
 	}
+	return &scenario
 }
 
-// pricedIn returns a scenario's portfolio, less what is left out.
-func (p *Plan) pricedIn(scenario int) *damage.Portfolio {
-	portfolio := new(p.Study.Scenarios[scenario].Portfolio)
-	if p.LeftOut != nil {
-		leaveOut(portfolio, p.LeftOut.Rows)
-	}
-	return portfolio
+// A calmSearch keeps the jobs that it runs.
+type calmSearch struct {
+	planner
+	jobs []*Job
 }
 
-func leaveOut(portfolio *damage.Portfolio, rows []int) {
-	portfolio.Buildings = slices.Clone(portfolio.Buildings)
-	for _, row := range rows {
-		portfolio.Buildings[row].Structure, portfolio.Buildings[row].Contents = 0, 0
+// findInTheWater takes the baseline's ladder. It refuses a study whose loss depends on a calm day that its files leave open.
+func (p planner) findInTheWater(ctx context.Context, solving stage[[]*Job]) (days calmDays, err error) {
+	jobs, err := solving()
+	if err != nil || p.study.Scenarios[0].Maps != nil {
+		return days, err
 	}
-}
-
-// findInTheWater sets the plan's LeftOut and inDoubt. It refuses a study whose loss depends on a calm day that its files leave open.
-func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
-	ladder := floodsOf(plan.Scenarios[0].ladder())
-	found, err := p.sortByCalmDays(ctx, plan, ladder)
+	ladder, search := floodsOf(jobs), calmSearch{planner: p}
+	found, err := search.sortByCalmDays(ctx, ladder)
 	if err != nil {
-		return err
+		return days, err
 	}
 	losses := roughAverages(ladder, &p.study.Scenarios[0].Portfolio)
-	if plan.inDoubt = found.unsure; len(found.wet) > 0 {
-		plan.LeftOut = p.describeBuildings(found.wet, losses)
+	if len(found.wet) > 0 {
+		days.leftOut = p.describeBuildings(found.wet, losses)
 	}
 	// A ladder's levees all hold, and a draft's has one flood. So in full mode only years show the whole loss.
 	if p.study.Mode == sim.Full && p.checkDoubt(found, losses) != nil {
-		if losses, err = p.lossesOfFewYears(ctx, plan); err != nil {
-			return err
+		if losses, err = search.lossesOfFewYears(ctx); err != nil {
+			return days, err
 		}
 	}
-	return p.checkDoubt(found, losses)
+	days.inDoubt, days.jobs = found.unsure, search.jobs
+	return days, p.checkDoubt(found, losses)
 }
 
 // lossesOfFewYears returns each building's average in the baseline.
-func (p planner) lossesOfFewYears(ctx context.Context, plan *Plan) ([]float64, error) {
+func (p *calmSearch) lossesOfFewYears(ctx context.Context) ([]float64, error) {
 	brief := *p.study
 	brief.Years, brief.YearsPerShard = 2*fewestYears, 1
-	job, err := yearsJob(&brief, &p.study.Scenarios[0], p.dir, "-calm", new(ScenarioJobs))
+	job, err := yearsJob(&brief, basis{scenario: &p.study.Scenarios[0]}, p.dir, "-calm", simulation{})
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +101,7 @@ func (p planner) lossesOfFewYears(ctx context.Context, plan *Plan) ([]float64, e
 	if err := p.run(ctx, job); err != nil {
 		return nil, err
 	}
-	plan.Trials = append(plan.Trials, job)
+	p.jobs = append(p.jobs, job)
 	return readYears(&brief, yearsJobs{job}).BuildingLoss, nil
 }
 
@@ -135,11 +124,11 @@ type calmRows struct {
 	keys        []string // that would settle the unsure ones
 }
 
-func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved) (found calmRows, err error) {
-	damaged, yearly, err := p.damagedYearly(ctx, plan, ladder)
+func (p *calmSearch) sortByCalmDays(ctx context.Context, ladder []solved) (found calmRows, err error) {
+	damaged, yearly, err := p.damagedYearly(ctx, ladder)
 	part := func(label string, day study.CalmDay, flows []hydro.Point, rows []int, isLast bool) (wet, dry []int) {
 		if day.Flows = flows; err == nil && len(rows) > 0 {
-			wet, dry, err = p.partByWater(ctx, plan, label, day, yearly.flow(), rows, isLast)
+			wet, dry, err = p.partByWater(ctx, label, day, yearly.flow(), rows, isLast)
 		}
 		return wet, dry
 	}
@@ -180,7 +169,7 @@ func partRows(rows []int, test func(row int) bool) (passed, failed []int) {
 
 // damagedYearly returns the rows of the buildings that the yearly flood damages, and that flood. Each mode has its own
 // ladder, so that only shows whether there can be any. In most studies there are none, and the flood need not be solved.
-func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved) (rows []int, yearly solved, err error) {
+func (p *calmSearch) damagedYearly(ctx context.Context, ladder []solved) (rows []int, yearly solved, err error) {
 	baseline := &p.study.Scenarios[0]
 	larger := slices.IndexFunc(ladder, func(flood solved) bool { return flood.chance <= yearlyChance })
 	harmless := larger >= 0 && damagedBy(ladder[larger], &baseline.Portfolio) == nil
@@ -193,7 +182,7 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 	if err != nil {
 		return nil, yearly, err
 	}
-	plan.Trials = append(plan.Trials, job)
+	p.jobs = append(p.jobs, job)
 	yearly.depths = job.Result.Outputs[sim.DepthsOutput].Floats(0)
 	return damagedBy(yearly, &baseline.Portfolio), yearly, nil
 }
@@ -211,7 +200,7 @@ func damagedBy(flood solved, portfolio *damage.Portfolio) (rows []int) {
 // partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,
 // so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water.
 // That leaves them to fill any lagoon alone. If they cannot, it is enough that they come as far as the tide did.
-func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
+func (p *calmSearch) partByWater(ctx context.Context, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
 	smallest, dry := smallestShare(day.Flows, size), rows
 	mustComeThrough := isLast && smallest > 0
 	solve := func(suffix string, site *sim.Site) (flood solved, isFinal bool) {
@@ -222,7 +211,7 @@ func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day 
 		if jobs, err = p.solveFlows(ctx, label+suffix, site, []float64{size}); err != nil {
 			return flood, true
 		}
-		plan.Trials = append(plan.Trials, jobs...)
+		p.jobs = append(p.jobs, jobs...)
 		flood, balance := floodsOf(jobs)[0], readBalances(jobs...)[0]
 		// A low flow takes longer than a flood to run down the river.
 		wetted, left := partRows(dry, func(row int) bool { return flood.later[row] > damage.WetDepth })

@@ -22,50 +22,66 @@ type Cells struct {
 	SplitError *float64 `json:"cell_size_error,omitempty"`
 }
 
-// layCells runs any pilot floods, and returns the study as the kernel sees it: with each site on the solver's cells.
-func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error) {
+// laidCells is the solver's cells, on which all of a study's floods but its pilots rest.
+type laidCells struct {
+	// asRead has each site on the terrain's cells, and solved on the solver's, as the kernel sees it.
+	asRead, solved *study.Study
+	size           *Cells // nil in a study of maps
+	pilots         []*Job
+	terrains       []laidTerrain // by scenario
+}
+
+// A laidTerrain is one scenario's cells.
+type laidTerrain struct {
+	layout *subgrid.Layout
+	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
+	Trials  []*Job
+	subgrid *subgrid.Choice
+}
+
+// layCells runs any pilot floods.
+func (p planner) layCells(ctx context.Context) (*laidCells, error) {
 	if p.study.Scenarios[0].Maps != nil {
-		return p.study, nil
+		return p.onCells(ctx, subgrid.Choice{}, nil)
 	}
-	fitted, trials, err := p.fitCells(ctx)
+	fitted, pilots, err := p.fitCells(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan.Cells, plan.Trials = &Cells{Subgrid: fitted}, trials
-	return p.onCells(ctx, plan, fitted)
+	return p.onCells(ctx, fitted, pilots)
 }
 
-// onCells does that for cells that are known.
-func (p planner) onCells(ctx context.Context, plan *Plan, fitted subgrid.Choice) (*study.Study, error) {
+// onCells does that for cells that some pilots have fitted.
+func (p planner) onCells(ctx context.Context, fitted subgrid.Choice, pilots []*Job) (*laidCells, error) {
+	cells := &laidCells{asRead: p.study, solved: new(*p.study), pilots: pilots, terrains: make([]laidTerrain, len(p.study.Scenarios))}
 	if p.study.Scenarios[0].Maps != nil {
-		return p.study, nil
+		return cells, nil
 	}
-	solved, firsts := new(*p.study), map[terrainKey]*ScenarioJobs{}
-	solved.Scenarios = slices.Clone(solved.Scenarios)
-	for i := range solved.Scenarios {
-		scenario, jobs := &p.study.Scenarios[i], &plan.Scenarios[i]
-		terrain := keyOf(&scenario.Site.River.Terrain)
-		if first := firsts[terrain]; first != nil {
-			jobs.layout, jobs.subgrid, jobs.Trials = first.layout, first.subgrid, first.Trials
-		} else {
-			firsts[terrain], jobs.layout = jobs, subgrid.New(&scenario.Site.River, fitted.Size)
+	cells.size, cells.solved.Scenarios = &Cells{Subgrid: fitted}, slices.Clone(p.study.Scenarios)
+	laid := map[terrainKey]laidTerrain{}
+	for i := range cells.terrains {
+		scenario := &p.study.Scenarios[i]
+		key := keyOf(&scenario.Site.River.Terrain)
+		terrain, isLaid := laid[key]
+		if !isLaid {
+			terrain.layout = subgrid.New(&scenario.Site.River, fitted.Size)
 			if i > 0 && fitted.Against > 0 {
 				pilots := pilotJobs{planner: p, prefix: scenario.Name + "-"}
 				measured, err := subgrid.Measure(ctx, scenario.Site, fitted, pilots.solve)
 				if err != nil {
 					return nil, err
 				}
-				jobs.subgrid, jobs.Trials = &measured, pilots.jobs
+				terrain.subgrid, terrain.Trials = &measured, pilots.jobs
 			}
 		}
-		if err := checkLinks(p.study, scenario, jobs.layout); err != nil {
+		if err := checkLinks(p.study, scenario, terrain.layout); err != nil {
 			return nil, err
 		}
-		site := &solved.Scenarios[i].Site
-		*site = jobs.layout.Site(*site)
+		site := terrain.layout.Site(scenario.Site)
 		site.River.Settings.Tuning = fitted.Tuning
+		laid[key], cells.terrains[i], cells.solved.Scenarios[i].Site = terrain, terrain, site
 	}
-	return solved, nil
+	return cells, nil
 }
 
 // A terrainKey is the same for the scenarios that leave a terrain alone, since they share its memory.
@@ -131,8 +147,8 @@ func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, 
 
 // solveFinest solves a comparison on the finest cells, and on a scenario's sub-grid. Pilots look at the
 // flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
-func (p planner) solveFinest(ctx context.Context, plan *Plan, index int, c comparison) (jobs []*Job, err error) {
-	scenario, asRead, fitted := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Cells.Subgrid
+func (p planner) solveFinest(ctx context.Context, cells *laidCells, index int, c comparison) (jobs []*Job, err error) {
+	scenario, asRead, fitted := &p.study.Scenarios[index], cells.asRead.Scenarios[index].Site, &cells.size.Subgrid
 	probed := c.site(*withPlots(asRead, subgrid.Probes(&asRead.River.Terrain, splitProbes)))
 	for _, side := range []struct {
 		label  string
@@ -140,7 +156,7 @@ func (p planner) solveFinest(ctx context.Context, plan *Plan, index int, c compa
 		tuning hydro.Tuning
 	}{
 		{"finest", subgrid.New(&asRead.River, fitted.Against), subgrid.Untuned(fitted.Against).Tuning},
-		{"coarse", plan.Scenarios[index].layout, fitted.Tuning},
+		{"coarse", cells.terrains[index].layout, fitted.Tuning},
 	} {
 		site := side.layout.Site(*probed)
 		site.River.Settings.Tuning = side.tuning

@@ -57,14 +57,13 @@ func TestAStudyInLargerCellsHasTheSameLossesAndMaps(t *testing.T) {
 func TestAStudySolvesEveryCellUnlessItsFileSaysOtherwise(t *testing.T) {
 	t.Parallel()
 	s := load(t, brook.Fine(11).Append("study.toml", dikeScenario), func(f *study.File) { f.Hydraulics.DurationHours = new(2.0) })
-	plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
-	solved, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context(), plan)
+	laid, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, scenario := range solved.Scenarios {
-		if cells := len(scenario.Site.River.Terrain.Bed); cells != s.Frame.Cells() || len(plan.Trials) > 0 {
-			t.Errorf("%s solves %d of %d cells, after %d pilot jobs", scenario.Name, cells, s.Frame.Cells(), len(plan.Trials))
+	for _, scenario := range laid.solved.Scenarios {
+		if cells := len(scenario.Site.River.Terrain.Bed); cells != s.Frame.Cells() || len(laid.pilots) > 0 {
+			t.Errorf("%s solves %d of %d cells, after %d pilot jobs", scenario.Name, cells, s.Frame.Cells(), len(laid.pilots))
 		}
 	}
 }
@@ -75,17 +74,16 @@ func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 	const size = 2
 	fit := func(site brook.Site) subgrid.Choice {
 		s := load(t, site, func(f *study.File) { f.Hydraulics.DurationHours, f.Hydraulics.Subgrid = new(2.0), new(size) })
-		plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
-		solved, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context(), plan)
+		laid, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, scenario := range solved.Scenarios {
-			if river := &scenario.Site.River; river.Terrain.Subgrid.Size != size || river.Settings.Tuning != plan.Cells.Subgrid.Tuning {
-				t.Errorf("%s has cells of %d with %+v, and the study %+v", scenario.Name, river.Terrain.Subgrid.Size, river.Settings.Tuning, plan.Cells.Subgrid)
+		for _, scenario := range laid.solved.Scenarios {
+			if river := &scenario.Site.River; river.Terrain.Subgrid.Size != size || river.Settings.Tuning != laid.size.Subgrid.Tuning {
+				t.Errorf("%s has cells of %d with %+v, and the study %+v", scenario.Name, river.Terrain.Subgrid.Size, river.Settings.Tuning, laid.size.Subgrid)
 			}
 		}
-		return plan.Cells.Subgrid
+		return laid.size.Subgrid
 	}
 	alone := brook.Fine(11)
 	alone["buildings.csv"] = strings.Join(strings.Split(alone["buildings.csv"], "\n")[:2], "\n")
@@ -97,13 +95,13 @@ func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
-	lay := func(site brook.Site) *Plan {
+	lay := func(site brook.Site) *laidCells {
 		s := load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) })
-		plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
-		if _, err := (planner{s, t.TempDir(), Local{}}).layCells(t.Context(), plan); err != nil {
+		laid, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context())
+		if err != nil {
 			t.Fatal(err)
 		}
-		return plan
+		return laid
 	}
 	site := brook.Fine(4).Append("road.csv", "x,y\n").Append("study.toml", `[[scenario]]
 name = "road"
@@ -114,12 +112,12 @@ levee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]`)
 	for y := 12.5; y < 900; y += 25 {
 		site.Append("road.csv", fmt.Sprintln("1137.5,", y))
 	}
-	plan := lay(site)
-	if wall := plan.Scenarios[2].subgrid; wall == nil || wall.LevelError == plan.Cells.Subgrid.LevelError {
+	laid := lay(site)
+	if wall := laid.terrains[2].subgrid; wall == nil || wall.LevelError == laid.size.Subgrid.LevelError {
 		t.Errorf("with a wall across the river the cells are %+v", wall)
 	}
-	if road := plan.Scenarios[1].subgrid; road == nil || road.LevelError < 2*plan.Cells.Subgrid.LevelError {
-		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a road across the river", plan.Cells.Subgrid, road)
+	if road := laid.terrains[1].subgrid; road == nil || road.LevelError < 2*laid.size.Subgrid.LevelError {
+		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a road across the river", laid.size.Subgrid, road)
 	}
 	canal := brook.New().Reshape(4, func(x, y float64) float64 {
 		if math.Abs(y-450-120*math.Sin(x/150)) < 60 {
@@ -127,7 +125,7 @@ levee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]`)
 		}
 		return 120
 	})
-	if cells := lay(canal).Cells.Subgrid; cells.Error == 0 {
+	if cells := lay(canal).size.Subgrid; cells.Error == 0 {
 		t.Errorf("a river that keeps to its banks has cells of %+v", cells)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,41 +60,44 @@ func (c comparison) site(site sim.Site) *sim.Site {
 	return &site
 }
 
-// A comparer runs one scenario's comparisons, by the reach that each has alone. It is empty if the study has no finer cells to go to.
-type comparer map[int]func() ([]*Job, error)
+// A comparer has one scenario's comparisons, which begin when they are called. They have no jobs if the study has no finer cells to go to.
+type comparer struct {
+	everyReach stage[[]*Job]
+	alone      []stage[[]*Job] // by reach
+}
 
 // comparers returns one for each scenario. Those with the same floods share their jobs.
-func (p planner) comparers(ctx context.Context, plan *Plan, prepare []func() error) []comparer {
-	all, solved, solve := make([]comparer, len(prepare)), shared{}, p.solveSplit
-	if plan.Cells.Subgrid.Against > 0 {
+func (p planner) comparers(ctx context.Context, cells *laidCells, bases []stage[basis]) []comparer {
+	all, solve := slices.Repeat([]comparer{{everyReach: known[[]*Job](nil)}}, len(bases)), p.solveSplit
+	if cells.size != nil && cells.size.Subgrid.Against > 0 {
 		solve = p.solveFinest
-	} else if !canSplit(&p.study.Scenarios[0].Site.River) {
+	} else if cells.size == nil || !canSplit(&p.study.Scenarios[0].Site.River) {
 		return all
 	}
+	firsts := map[contract.Hash]int{}
 	for i := range all {
-		all[i] = comparer{}
 		_, _, inputs := floodKeys(&p.study.Scenarios[i])
-		for reach := everyReach; reach < len(p.study.Reaches); reach++ {
-			all[i][reach] = solved.once(contract.HashOf(fmt.Append(nil, inputs[:], reach)), func() ([]*Job, error) {
-				if reach == everyReach { // it takes longest of all, so it waits for nothing
-					return solve(ctx, plan, i, comparison{alone: reach})
-				}
-				if err := prepare[i](); err != nil {
+		if first, found := firsts[inputs]; found {
+			all[i] = all[first]
+			continue
+		}
+		firsts[inputs] = i
+		all[i].everyReach = sync.OnceValues(func() ([]*Job, error) { return solve(ctx, cells, i, comparison{alone: everyReach}) })
+		for reach := range p.study.Reaches {
+			all[i].alone = append(all[i].alone, sync.OnceValues(func() ([]*Job, error) {
+				b, err := bases[i]()
+				if err != nil {
 					return nil, err
 				}
-				return solve(ctx, plan, i, comparison{reach, plan.Scenarios[i].holdingBeside(reach, len(p.study.Reaches))})
-			})
+				return solve(ctx, cells, i, comparison{reach, holdingBeside(referencesOf(b.worst), reach, len(p.study.Reaches))})
+			}))
 		}
 	}
 	return all
 }
 
 // holdingBeside returns all the other reaches. But an inner dike gets water only if an outer one fails, so beside that only the other inner ones hold.
-func (s *ScenarioJobs) holdingBeside(reach, count int) (hold []int) {
-	var worst [][]byte
-	for _, job := range s.Worst {
-		worst = append(worst, bytesByRow(job.Result.Outputs[sim.MapOutput])...)
-	}
+func holdingBeside(worst references, reach, count int) (hold []int) {
 	eachAlone := worst[len(worst)-count-1:] // and last with none: see [sim.References]
 	isInner := func(reach int) bool { return bytes.Equal(eachAlone[reach], eachAlone[count]) }
 	for other := range count {
@@ -111,10 +115,11 @@ type comparedReach struct {
 	jobs  []*Job
 }
 
-// costliestReaches compares those of a scenario whose years have run.
-func (c comparer) costliestReaches(jobs *ScenarioJobs) error {
-	if hasTwoReaches := c[1] != nil; !hasTwoReaches {
-		return nil
+// costliestReaches compares those of a scenario, once its years have run.
+func (c comparer) costliestReaches(simulating stage[simulation]) ([]comparedReach, error) {
+	jobs, err := simulating()
+	if err != nil || len(c.alone) < 2 {
+		return nil, err
 	}
 	var costly []comparedReach
 	whole := total(jobs.allYears().sums(sim.BuildingLossOutput))
@@ -124,10 +129,10 @@ func (c comparer) costliestReaches(jobs *ScenarioJobs) error {
 		}
 	}
 	slices.SortStableFunc(costly, func(a, b comparedReach) int { return cmp.Compare(b.cents, a.cents) })
-	jobs.alone = costly[:min(len(costly), mostAlone)]
+	costly = costly[:min(len(costly), mostAlone)]
 	var group errgroup.Group
-	for i := range jobs.alone {
-		group.Go(func() (err error) { jobs.alone[i].jobs, err = c[jobs.alone[i].reach](); return err })
+	for i := range costly {
+		group.Go(func() (err error) { costly[i].jobs, err = c.alone[costly[i].reach](); return err })
 	}
-	return group.Wait()
+	return costly, group.Wait()
 }

@@ -3,41 +3,36 @@ package flood
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // coverDepths runs full mode's years again, with more marks, for as long as a map would lie above a cell's last or under its first.
 // No few references can show the deepest water of every set of breaches, or the shallowest of every range, but the years' own counts do.
-func (p planner) coverDepths(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs) error {
-	s := p.study
-	periods, cells := mappedPeriods(s), len(scenario.Site.River.Terrain.Bed)
+func (p planner) coverDepths(ctx context.Context, b basis, years simulation) (_ simulation, err error) {
+	s, terrain := p.study, &b.scenario.Site.River.Terrain
+	periods, cells := mappedPeriods(s), len(terrain.Bed)
 	if s.Mode != sim.Full || len(periods) == 0 {
-		return nil
+		return years, nil
 	}
 	commonest := periods[0]
-	if jobs.layout.Size > 1 { // its map of chances reads a cell's years at the height of each of the terrain's cells
+	if terrain.Subgrid.Size > 1 { // its map of chances reads a cell's years at the height of each of the terrain's cells
 		commonest = 1 / yearlyChance
 	}
 	for {
-		marks, _ := jobs.references().marks(s, cells) // as for the job
-		passed := readExceedance(jobs.allYears(), sim.DepthWeightOutput, 0, marks.Marks)
-		years := jobs.allYears().weight()
-		fewest, most := years/periods[len(periods)-1], years/commonest
+		marks, _ := b.references(years.deeper).marks(s, cells) // as for the job
+		passed := readExceedance(years.allYears(), sim.DepthWeightOutput, 0, marks.Marks)
+		weight := years.allYears().weight()
+		fewest, most := weight/periods[len(periods)-1], weight/commonest
 		deeper, short := passed.beyondMarks(fewest)
 		if !short && !passed.underMarks(fewest, most, marks.step) {
-			return nil
+			return years, nil
 		}
-		jobs.deeper, jobs.superseded, jobs.Begun = append(jobs.deeper, deeper), append(jobs.superseded, jobs.allYears()...), nil
-		job, err := yearsJob(s, scenario, p.dir, fmt.Sprint("-deeper", len(jobs.deeper)), jobs)
-		if err == nil {
-			err = p.run(ctx, job)
+		again := simulation{superseded: slices.Concat(years.superseded, years.allYears()), deeper: append(slices.Clip(years.deeper), deeper)}
+		if years, err = p.goOn(ctx, b, fmt.Sprint("-deeper", len(again.deeper)), again); err != nil {
+			return years, err
 		}
-		if err != nil {
-			return err
-		}
-		jobs.Years = job
 	}
 }
 

@@ -1,9 +1,9 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,33 +38,33 @@ var draftPeriods = []float64{1.05, 2, 4, 10, 25, 100, 1000}
 
 // RunDraft computes one in about a tenth of the study's time, keeping its job folders under dir.
 func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner) (*Draft, error) {
-	plan := &Plan{Scenarios: make([]ScenarioJobs, len(whole.Scenarios))}
-	s, err := planner{shortened(whole), dir, runner}.onCells(ctx, plan, subgrid.Untuned(whole.Subgrid))
+	p := planner{shortened(whole), dir, runner}
+	cells, err := p.onCells(ctx, subgrid.Untuned(whole.Subgrid), nil)
 	if err != nil {
 		return nil, err
 	}
-	p, draft := planner{s, dir, runner}, &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Unchecked: s.Unchecked, Scenarios: make([]DraftScenario, len(s.Scenarios))}
+	s := cells.solved
+	p, draft := p.with(s), &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Unchecked: s.Unchecked, Scenarios: make([]DraftScenario, len(s.Scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
-	prepare := p.prepareDraft(ctx, plan)
-	for i := range s.Scenarios {
-		group.Go(func() (err error) {
-			scenario, jobs := &s.Scenarios[i], &plan.Scenarios[i]
-			if err = prepare[i](); err != nil {
+	ladders := p.startDraftFloods(ctx, group)
+	calm := start(group, func() (calmDays, error) { return p.findInTheWater(ctx, ladders[0]) })
+	for i, scenario := range s.Scenarios {
+		group.Go(func() error {
+			ladder, unsolved := ladders[i]()
+			days, err := calm()
+			if err = cmp.Or(unsolved, err); err != nil {
 				return err
 			}
-			if jobs.Years, err = yearsJob(s, scenario, dir, "-years", jobs); err != nil {
-				return err
+			years, err := p.goOn(ctx, basis{scenario: days.leftOut.outOf(scenario), Flows: ladder}, "-years", simulation{})
+			if err == nil {
+				found := readYears(s, years.allYears())
+				draft.Scenarios[i] = DraftScenario{scenario.Name, found.AverageAnnualLoss, found.StandardError}
 			}
-			if err = p.run(ctx, jobs.Years); err != nil {
-				return err
-			}
-			found := readYears(s, jobs.allYears())
-			draft.Scenarios[i] = DraftScenario{scenario.Name, found.AverageAnnualLoss, found.StandardError}
-			return nil
+			return err
 		})
 	}
 	if err = group.Wait(); err == nil && s.Mode == sim.Fast {
-		draft.Floods = len(floodsOf(plan.Scenarios[0].Flows))
+		draft.Floods = len(floodsOf(ladders[0].value()))
 	}
 	return draft, err
 }
@@ -89,12 +89,12 @@ func shortened(whole *study.Study) *study.Study {
 	return &s
 }
 
-// prepareDraft returns, for each scenario, a function that solves what its years need.
-func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
-	scenarios, floods := p.study.Scenarios, shared{}
-	prepare := slices.Repeat([]func() error{func() error { return nil }}, len(scenarios))
+// startDraftFloods returns each scenario's ladder.
+func (p planner) startDraftFloods(ctx context.Context, group *errgroup.Group) []stage[[]*Job] {
+	scenarios, floods := p.study.Scenarios, shared[[]*Job]{}
+	ladders := slices.Repeat([]stage[[]*Job]{known[[]*Job](nil)}, len(scenarios))
 	if scenarios[0].Maps != nil {
-		return prepare
+		return ladders
 	}
 	if p.study.Mode == sim.Full {
 		scenarios = scenarios[:1]
@@ -109,11 +109,9 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 			}
 			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study, scenario))
 		})
-		prepare[i] = func() (err error) { plan.Scenarios[i].Flows, err = solve(); return err }
+		ladders[i] = start(group, solve)
 	}
-	prepare[0] = sync.OnceValue(prepare[0])
-	p.leavingOut(ctx, plan, prepare)
-	return prepare
+	return ladders
 }
 
 // draftSizes returns those of the draftPeriods in a scenario, as far as they rise. A GEV can put a river's common flows below zero.

@@ -51,7 +51,7 @@ func (r *Results) addErrors(plan *Plan) {
 		own.read(plan, i, s)
 		s.Errors = own.against(&none, plan, Errors{Sampling: float64(z95 * s.StandardError)})
 		if i == 0 && own.cells.byDamage != nil {
-			plan.Cells.SplitError = new(s.Errors.Cells / cmp.Or(s.AverageAnnualLoss, 1))
+			r.Cells = &Cells{plan.Cells.Subgrid, new(s.Errors.Cells / cmp.Or(s.AverageAnnualLoss, 1))}
 		}
 		if d := s.Difference; d != nil {
 			against, found := r.Study.Scenarios[i].Against, Errors{Sampling: float64(z95 * d.StandardError)}
@@ -65,7 +65,7 @@ func (r *Results) addErrors(plan *Plan) {
 
 // read finds those of a scenario, and gives its return periods their errors.
 func (b *biases) read(plan *Plan, index int, s *Scenario) {
-	jobs, portfolio := &plan.Scenarios[index], plan.pricedIn(index)
+	jobs, portfolio := &plan.Scenarios[index], &plan.Scenarios[index].scenario.Portfolio
 	ofPeriod, floods := func(int) Errors { return Errors{} }, floodsOf(jobs.Maps)
 	if rungs, isFast := s.passed.(wetRungs); isFast {
 		ladder := ladderErrors{rungs, portfolio}

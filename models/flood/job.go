@@ -119,7 +119,8 @@ func (p planner) runInParts(ctx context.Context, label string, whole jobFile, in
 }
 
 // yearsJob simulates the scenario's years, but for any that it has Begun, from the outputs of its earlier jobs.
-func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earlier *ScenarioJobs) (*Job, error) {
+func yearsJob(s *study.Study, b basis, dir, suffix string, earlier simulation) (*Job, error) {
+	scenario := b.scenario
 	first, ranked := yearsJobs(earlier.Begun).years(), rankedYears(s)
 	file := jobFile{
 		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: (s.Years - first) / s.YearsPerShard, tabled: ranked - min(first, ranked),
@@ -131,11 +132,11 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 	}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
 	if s.Mode == sim.Full {
-		if err := solveYears(s, scenario, earlier, &file, inputs); err != nil {
+		if err := solveYears(s, b, earlier, &file, inputs); err != nil {
 			return nil, err
 		}
 	} else {
-		interpolateYears(s, scenario, earlier, &file, inputs)
+		interpolateYears(s, b, &file, inputs)
 	}
 	job, err := writeJob(s, dir, scenario.Name+suffix, file, inputs)
 	if err == nil {
@@ -145,8 +146,8 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 }
 
 // interpolateYears adds what fast mode needs to a years job.
-func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) {
-	floods := floodsOf(earlier.Flows)
+func interpolateYears(s *study.Study, b basis, file *jobFile, inputs map[string][]byte) {
+	scenario, floods := b.scenario, floodsOf(b.Flows)
 	if scenario.Maps != nil {
 		floods = mappedFloods(scenario.Maps)
 		file.Outputs[sim.MapLossOutput] = output{Type: contract.I64, Length: sim.MapDraws, Reduce: contract.Concat}
@@ -163,8 +164,8 @@ func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *Scenari
 func sums(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
 
 // solveYears adds what full mode needs to a years job.
-func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) error {
-	references, site := earlier.references(), &scenario.Site
+func solveYears(s *study.Study, b basis, earlier simulation, file *jobFile, inputs map[string][]byte) error {
+	references, site := b.references(earlier.deeper), &b.scenario.Site
 	marks, err := references.marks(s, len(site.River.Terrain.Bed))
 	if err != nil {
 		return err

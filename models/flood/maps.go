@@ -98,13 +98,17 @@ func (p planner) solveReferences(ctx context.Context, label, mode string, site *
 // references is what a scenario's maps jobs found, and any deeper water that its years asked for.
 type references []sim.Map
 
-func (s *ScenarioJobs) references() (r references) {
-	for _, job := range slices.Concat(s.Maps, s.Worst) {
+func (b basis) references(deeper []sim.Map) references {
+	return append(referencesOf(slices.Concat(b.likeliest, b.worst)), deeper...)
+}
+
+func referencesOf(jobs []*Job) (r references) {
+	for _, job := range jobs {
 		for _, row := range bytesByRow(job.Result.Outputs[sim.MapOutput]) {
 			r = append(r, row)
 		}
 	}
-	return append(r, s.deeper...)
+	return r
 }
 
 // spacedMarks lie no further apart than a step, in metres.

@@ -60,7 +60,8 @@ func QuickCells(s *study.Study) (sizes []int) {
 
 // NewOutline solves a few of the baseline's floods on cells of a size, and keeps their jobs under dir.
 func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runner Runner) (o Outline, err error) {
-	brief, baseline, earlier := *s, s.Scenarios[0], ScenarioJobs{}
+	brief, baseline := *s, s.Scenarios[0]
+	earlier := basis{scenario: &baseline}
 	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
 	o = Outline{Floods: floodsBeforeYears(s), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
 	var moreBytes uint64
@@ -93,7 +94,7 @@ func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runne
 	} else {
 		baseline.Site.Plots, moreBytes = s.Scenarios[0].Site.Plots, 0 // its years price every building
 	}
-	if o.Years.Job, err = yearsJob(&brief, &baseline, dir, "-years", &earlier); err == nil {
+	if o.Years.Job, err = yearsJob(&brief, earlier, dir, "-years", simulation{}); err == nil {
 		o.Years.MemoryBytes = withMore(o.Years.File.Contract.MemoryBytes, moreBytes)
 	}
 	return o, err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -30,24 +32,24 @@ func refitsGoPast(record *Job) bool {
 	return table.Float(0, 1) > table.Float(0, 0) && outerRange(chances).High > leastOften
 }
 
-// solvePastFits gives each scenario one for each gauge that needs it.
-func (p planner) solvePastFits(ctx context.Context, plan *Plan) error {
-	for gauge, record := range plan.Records {
-		if !refitsGoPast(record) {
-			continue
-		}
-		solved := shared{}
-		for i := range p.study.Scenarios {
-			scenario := &p.study.Scenarios[i]
-			_, _, inputs := floodKeys(scenario)
-			jobs, err := solved.once(inputs, func() ([]*Job, error) { return p.solvePastFit(ctx, scenario, gauge, record) })()
-			if err != nil {
-				return err
+// startPastFits gives each scenario one for each gauge that needs it.
+func (p planner) startPastFits(ctx context.Context, group *errgroup.Group, doubting stage[[]*Job]) (all []stage[[]pastFit]) {
+	solved := shared[[]pastFit]{}
+	for i := range p.study.Scenarios {
+		scenario := &p.study.Scenarios[i]
+		_, _, inputs := floodKeys(scenario)
+		all = append(all, start(group, solved.once(inputs, func() (fits []pastFit, err error) {
+			records, err := doubting()
+			for gauge := 0; gauge < len(records) && err == nil; gauge++ {
+				if fit := (pastFit{gauge: gauge, record: records[gauge]}); refitsGoPast(fit.record) {
+					fit.floods, err = p.solvePastFit(ctx, scenario, gauge, fit.record)
+					fits = append(fits, fit)
+				}
 			}
-			plan.Scenarios[i].pastFit = append(plan.Scenarios[i].pastFit, pastFit{gauge, record, jobs})
-		}
+			return fits, err
+		})))
 	}
-	return nil
+	return all
 }
 
 func (p planner) solvePastFit(ctx context.Context, scenario *study.Scenario, gauge int, record *Job) ([]*Job, error) {

@@ -133,61 +133,61 @@ func (r *rounds) toward(needed float64) uint64 {
 	}
 }
 
+// preciseYears is the study with the years that its precision took, and each scenario's jobs. Without a precision, those are empty.
+type preciseYears struct {
+	study     *study.Study
+	scenarios []simulation
+}
+
 // reachPrecision runs ever more years, until the figures are as precise as the study asks or would take too many.
-// The scenarios join once the baseline's own figures are. It leaves every scenario's years run.
-func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare []func() error) error {
-	if p.study.Precision == 0 {
-		return nil
-	}
-	r := rounds{study: new(*p.study)}
-	for joined := 1; ; {
+// The scenarios join once the baseline's own figures are.
+func (p planner) reachPrecision(ctx context.Context, bases []stage[basis]) (preciseYears, error) {
+	r, years := rounds{study: new(*p.study)}, make([]simulation, len(bases))
+	for joined := 1; p.study.Precision != 0; {
 		found := make([]Scenario, joined)
 		group, ctx := errgroup.WithContext(ctx)
 		for i := range found {
-			group.Go(func() (err error) {
-				if err = prepare[i](); err == nil {
-					found[i], err = planner{r.study, p.dir, p.runner}.runRound(ctx, i, &plan.Scenarios[i])
+			group.Go(func() error {
+				b, err := bases[i]()
+				if err == nil {
+					years[i], err = p.with(r.study).runRound(ctx, b, years[i])
+				}
+				if err == nil {
+					found[i] = readYears(r.study, years[i].allYears())
 				}
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return err
+			return preciseYears{}, err
 		}
 		addDifferences(r.study, found)
-		switch more, err := r.next(found); {
-		case err != nil:
-			return err
-		case !more && joined == len(prepare):
-			plan.Study = r.study
-			return nil
-		case !more:
-			joined = len(prepare)
+		more, err := r.next(found)
+		if err != nil || !more && joined == len(bases) {
+			return preciseYears{r.study, years}, err
+		}
+		if !more {
+			joined = len(bases)
 		}
 	}
+	return preciseYears{r.study, years}, nil
 }
 
 // runRound brings a scenario's years up to the study's. Full mode solves only the new ones.
-func (p planner) runRound(ctx context.Context, index int, jobs *ScenarioJobs) (_ Scenario, err error) {
+func (p planner) runRound(ctx context.Context, b basis, last simulation) (simulation, error) {
 	s, suffix := p.study, "-years"
-	if index == 0 || jobs.Years != nil {
+	if b.scenario.Name == study.Baseline || last.Years != nil {
 		suffix = fmt.Sprint(suffix, s.Years)
 	}
-	if jobs.Years != nil {
-		switch done := jobs.allYears(); {
+	if last.Years != nil {
+		switch done := last.allYears(); {
 		case done.years() == s.Years:
-			return readYears(s, done), nil
+			return last, nil
 		case s.Mode == sim.Full && sim.CountersPerWord(done.years()) == sim.CountersPerWord(s.Years): // or else the marks may differ
-			jobs.Begun = done
+			last.Begun = done
 		default:
-			jobs.Begun, jobs.superseded = nil, slices.Concat(jobs.superseded, done)
+			last.Begun, last.superseded = nil, slices.Concat(last.superseded, done)
 		}
 	}
-	if jobs.Years, err = yearsJob(s, &s.Scenarios[index], p.dir, suffix, jobs); err == nil {
-		err = p.runYears(ctx, &s.Scenarios[index], jobs)
-	}
-	if err != nil {
-		return Scenario{}, err
-	}
-	return readYears(s, jobs.allYears()), nil
+	return p.runYears(ctx, b, suffix, last)
 }

@@ -149,7 +149,7 @@ func (r *Results) addRanges(plan *Plan) {
 	all := reweigh(r.Scenarios)
 	for i := range all {
 		for _, past := range plan.Scenarios[i].pastFit {
-			past.addTo(&all[i], plan.pricedIn(i), r.Scenarios[i].Losses)
+			past.addTo(&all[i], &plan.Scenarios[i].scenario.Portfolio, r.Scenarios[i].Losses)
 		}
 	}
 	for i := range r.Scenarios {

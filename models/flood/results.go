@@ -171,11 +171,11 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
 		scenario := readYears(s, jobs.allYears())
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
-		record, references, cells := job.Record(), jobs.references(), 0
+		record, cells := job.Record(), 0
 		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
 		if jobs.layout != nil {
 			cells = len(jobs.layout.Coarse.Bed)
-			scenario.film = readFilm(&s.Scenarios[i].Site, cells, slices.Concat(jobs.Flows, jobs.Maps, jobs.Worst), codedDepths)
+			scenario.film = readFilm(&s.Scenarios[i].Site, cells, slices.Concat(jobs.Flows, jobs.Maps, jobs.worst), codedDepths)
 		}
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
@@ -188,13 +188,14 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
 			rungs := newWetRungs(floodsOf(jobs.Flows), outputs[sim.ChanceOutput], jobs.layout.Size > 1)
+			references := referencesOf(jobs.Maps)
 			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return references[period].At(cell).Depth() })
 			scenario.passed, scenario.MapErrors = rungs, rungs.mapErrors(cells, scenario.DepthMaps)
 			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
-			marks, _ := references.marks(s, cells) // as for the job
+			marks, _ := jobs.references(jobs.deeper).marks(s, cells) // as for the job
 			all := jobs.allYears()
 			passed := readExceedance(all, sim.DepthWeightOutput, 0, marks.Marks)
 			weight := all.weight()
@@ -205,7 +206,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), plan.walls[i].jobs, jobs.superseded, jobs.Begun) {
+		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.walls.jobs, jobs.tried, jobs.superseded, jobs.Begun) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
 		scenario.Floods = append(scenario.Floods, balances(s, jobs.ladder()...)...)

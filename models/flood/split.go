@@ -23,7 +23,7 @@ func canSplit(r *hydro.River) bool {
 }
 
 // solveSplit solves a comparison on cells of half the size, and on a scenario's own.
-func (p planner) solveSplit(ctx context.Context, plan *Plan, index int, c comparison) (jobs []*Job, err error) {
+func (p planner) solveSplit(ctx context.Context, cells *laidCells, index int, c comparison) (jobs []*Job, err error) {
 	scenario, prefix := &p.study.Scenarios[index], ""
 	if index > 0 || c.alone != everyReach {
 		prefix = c.prefix(scenario)
@@ -34,7 +34,7 @@ func (p planner) solveSplit(ctx context.Context, plan *Plan, index int, c compar
 	for i := range probes {
 		probes[i].Cell = terrain.Quarters(probes[i].Cell)[i%4]
 	}
-	split, how := withPlots(plan.asRead.Halved(&plan.asRead.Scenarios[index]), probes), sim.Unsplit
+	split, how := withPlots(cells.asRead.Halved(&cells.asRead.Scenarios[index]), probes), sim.Unsplit
 	if !scenario.HasLevees() { // the kernel can then split the cells, from an input a quarter as large
 		split, how = towardQuarters(*whole, split), sim.Split
 	}

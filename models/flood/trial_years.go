@@ -4,10 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // Only its years show whether a study in full mode has too many unsettled floods, and nobody should wait for all of them to
@@ -22,39 +18,23 @@ const (
 	leastTriedYears = 500
 )
 
-// tryingYears makes the preparation of each scenario end with those trials.
-func (p planner) tryingYears(ctx context.Context, plan *Plan, prepare []func() error) {
-	if p.study.Mode != sim.Full || p.study.Years < leastTriedYears {
-		return
+// tryYears returns the jobs of any trials that a scenario needs.
+func (p planner) tryYears(ctx context.Context, b basis) (tried []*Job, refusal error) {
+	isUnsettled := func(flood sizedBalance) bool { return !flood.Settled() }
+	if p.study.Years < leastTriedYears || !slices.ContainsFunc(readBalances(slices.Concat(b.likeliest, b.worst)...), isUnsettled) {
+		return nil, nil
 	}
-	for i, before := range prepare {
-		prepare[i] = sync.OnceValue(func() error {
-			if err := before(); err != nil {
-				return err
-			}
-			return p.tryYears(ctx, &p.study.Scenarios[i], &plan.Scenarios[i])
-		})
-	}
-}
-
-func (p planner) tryYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs) (refusal error) {
-	if !slices.ContainsFunc(readBalances(slices.Concat(jobs.Maps, jobs.Worst)...), func(b sizedBalance) bool { return !b.Settled() }) {
-		return nil
-	}
-	brief, tried := *p.study, ScenarioJobs{} // with no references, they count no depths
+	brief := *p.study
 	for _, years := range trialYears {
 		brief.Years, brief.YearsPerShard = years, 1
-		job, err := yearsJob(&brief, scenario, p.dir, fmt.Sprint("-trial", years), &tried)
-		if err == nil {
-			err = p.run(ctx, job)
-		}
+		done, err := p.with(&brief).goOn(ctx, basis{scenario: b.scenario}, fmt.Sprint("-trial", years), simulation{Begun: tried}) // with no references, they count no depths
 		if err != nil {
-			return err
+			return nil, err
 		}
-		tried.Begun, jobs.superseded = append(tried.Begun, job), append(jobs.superseded, job)
-		if refusal = checkYears(p.study, scenario, tried.Begun, trialLeeway); refusal == nil {
-			return nil
+		tried = done.allYears()
+		if refusal = checkYears(p.study, b.scenario, tried, trialLeeway); refusal == nil {
+			break
 		}
 	}
-	return refusal
+	return tried, refusal
 }

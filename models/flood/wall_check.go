@@ -3,11 +3,11 @@ package flood
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -83,26 +83,34 @@ type wallChecker struct {
 	*wallTrial
 	asRead *study.Study
 	pair   [2]int
+	priced [2]*damage.Portfolio // of each, once it is known
 }
 
-// checkWalls checks each scenario that has levees, or is compared with one that has. A scenario's portfolio is final once it is prepared.
-func (p planner) checkWalls(ctx context.Context, plan *Plan, prepare []func() error) error {
-	scenarios := plan.asRead.Scenarios
-	trials := make([]wallTrial, len(scenarios))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(mostHalvedCells/8/p.study.Frame.Cells(), 1))
+// startWallChecks checks each scenario that has levees, or is compared with one that has.
+func (p planner) startWallChecks(ctx context.Context, group *errgroup.Group, cells *laidCells, bases []stage[basis]) []stage[wallTrial] {
+	scenarios := cells.asRead.Scenarios
+	trials := slices.Repeat([]stage[wallTrial]{known(wallTrial{})}, len(scenarios))
+	if cells.size == nil {
+		return trials
+	}
+	turns := semaphore.NewWeighted(int64(max(mostHalvedCells/8/p.study.Frame.Cells(), 1)))
 	for i := 1; i < len(scenarios); i++ {
 		if against := scenarios[i].Against; scenarios[i].HasLevees() || scenarios[against].HasLevees() {
-			c := wallChecker{p, &trials[i], plan.asRead, [2]int{against, i}}
-			group.Go(func() error { return c.run(ctx, prepare) })
+			trials[i] = start(group, func() (wallTrial, error) {
+				if err := turns.Acquire(ctx, 1); err != nil {
+					return wallTrial{}, err
+				}
+				defer turns.Release(1)
+				c := wallChecker{planner: p, wallTrial: new(wallTrial), asRead: cells.asRead, pair: [2]int{against, i}}
+				err := c.run(ctx, [2]stage[basis]{bases[against], bases[i]})
+				return *c.wallTrial, err
+			})
 		}
 	}
-	err := group.Wait()
-	plan.walls = maps.Collect(slices.All(trials))
-	return err
+	return trials
 }
 
-func (c wallChecker) run(ctx context.Context, prepare []func() error) error {
+func (c wallChecker) run(ctx context.Context, bases [2]stage[basis]) error {
 	kinds := []sim.ReferenceKind{sim.Likeliest}
 	if len(c.study.Reaches) > 0 {
 		kinds = append(kinds, sim.Breached)
@@ -114,8 +122,12 @@ func (c wallChecker) run(ctx context.Context, prepare []func() error) error {
 		}
 	}
 	jobs, err := c.solve(ctx, "whole", all, func(i int) sim.Site { return c.study.Scenarios[i].Site })
-	if err = cmp.Or(err, prepare[c.pair[0]](), prepare[c.pair[1]]()); err != nil {
-		return err
+	for side, preparing := range bases {
+		b, unprepared := preparing()
+		if err = cmp.Or(err, unprepared); err != nil {
+			return err
+		}
+		c.priced[side] = &b.scenario.Portfolio
 	}
 	whole, samples := c.price(jobs), make([][]sample, len(kinds))
 	for k := range kinds {
@@ -184,7 +196,7 @@ func (c wallChecker) price(jobs []*Job) []lossPair {
 	losses := make([]lossPair, jobs[0].File.Contract.Shards)
 	for side, job := range jobs {
 		for row := range losses {
-			losses[row][side] = lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], &c.study.Scenarios[c.pair[side]].Portfolio)
+			losses[row][side] = lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], c.priced[side])
 		}
 	}
 	return losses
@@ -286,7 +298,7 @@ func compareChanges(whole, halved lossPair) HalvedChange {
 func (r *Results) withholdUnsureChanges(plan *Plan) {
 	for i := range r.Scenarios {
 		scenario := &r.Scenarios[i]
-		if scenario.Walls = plan.walls[i].check; scenario.Walls != nil && !scenario.Walls.Holds {
+		if scenario.Walls = plan.Scenarios[i].walls.check; scenario.Walls != nil && !scenario.Walls.Holds {
 			scenario.Difference = nil
 		}
 	}

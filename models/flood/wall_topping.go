@@ -59,7 +59,7 @@ func (c wallChecker) checkTopping(ctx context.Context, side int, floods []lossPa
 	for i, site := range [...]sim.Site{c.study.Scenarios[index].Site, c.halve(index)} {
 		label := c.study.Scenarios[c.pair[1]].Name + [...]string{"-whole", "-halved"}[i] + sideSuffixes[side]
 		group.Go(func() (err error) {
-			chances[i], jobs[i], err = c.findTopping(ctx, label, index, holding(site), t)
+			chances[i], jobs[i], err = c.findTopping(ctx, label, side, holding(site), t)
 			return err
 		})
 	}
@@ -70,9 +70,9 @@ func (c wallChecker) checkTopping(ctx context.Context, side int, floods []lossPa
 }
 
 // findTopping returns its chance in a year, on one of a scenario's sites.
-func (c wallChecker) findTopping(ctx context.Context, label string, index int, site *sim.Site, t topping) (chance float64, jobs []*Job, err error) {
+func (c wallChecker) findTopping(ctx context.Context, label string, side int, site *sim.Site, t topping) (chance float64, jobs []*Job, err error) {
 	const leeway = 3 // times rarer or commoner than on whole cells
-	scenario := &c.study.Scenarios[index]
+	scenario := &c.study.Scenarios[c.pair[side]]
 	spared, topped := max(wallPeriods[t.after]/leeway, 1/yearlyChance), leeway*wallPeriods[t.after+1]
 	for step := range toppingSteps {
 		period := math.Sqrt(spared * topped)
@@ -80,7 +80,7 @@ func (c wallChecker) findTopping(ctx context.Context, label string, index int, s
 		if err != nil {
 			return 0, nil, err
 		}
-		losses, loss := lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(0)[1:], &scenario.Portfolio), 0.0
+		losses, loss := lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(0)[1:], c.priced[side]), 0.0
 		for _, building := range t.buildings {
 			loss += losses[building]
 		}

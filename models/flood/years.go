@@ -13,8 +13,6 @@ import (
 // yearsJobs have a scenario's years between them, in order. There are several only if a precision went on in full mode.
 type yearsJobs []*Job
 
-func (s *ScenarioJobs) allYears() yearsJobs { return append(slices.Clone(s.Begun), s.Years) }
-
 func (jobs yearsJobs) years() (years uint64) {
 	for _, job := range jobs {
 		years += job.years()

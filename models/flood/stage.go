@@ -1,0 +1,40 @@
+package flood
+
+import (
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// A stage is one step of a study. Calling it waits for its value, which nobody may change.
+// So a step's needs are the stages that it is handed, and it waits for no others.
+type stage[T any] func() (T, error)
+
+// start begins a stage. The group waits for it, and ends at its error.
+func start[T any](group *errgroup.Group, work func() (T, error)) stage[T] {
+	s := sync.OnceValues(work)
+	group.Go(func() error { _, err := s(); return err })
+	return s
+}
+
+// known returns a stage that has nothing to do.
+func known[T any](value T) stage[T] { return func() (T, error) { return value, nil } }
+
+// value is for a stage whose group has ended without an error.
+func (s stage[T]) value() T {
+	value, _ := s()
+	return value
+}
+
+// shared has one stage for all the scenarios that have the same inputs. The first of those gives its jobs their labels.
+type shared[T any] map[contract.Hash]stage[T]
+
+// once returns the stage of some inputs, which begins when it is first called.
+func (s shared[T]) once(inputs contract.Hash, work func() (T, error)) stage[T] {
+	if s[inputs] == nil {
+		s[inputs] = sync.OnceValues(work)
+	}
+	return s[inputs]
+}
