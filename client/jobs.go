@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -31,6 +32,11 @@ func (c *Client) job(ctx context.Context, r request) (Job, error) {
 // Status returns the job as it is now, without outputs. It is never stale.
 func (c *Client) Status(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id)})
+}
+
+// Summary is [Client.Status], but lists only so many of a set's first jobs.
+func (c *Client) Summary(ctx context.Context, id string, jobs int) (Job, error) {
+	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "?jobs=" + strconv.Itoa(jobs)})
 }
 
 // Outputs returns the job with its outputs, which are provisional while it runs. A failed job has none.

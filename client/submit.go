@@ -152,10 +152,14 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 // submitChecked is for a job whose inputs were just found unchanged. It looks again only after an upload.
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
-	submission, sealedAs := newSubmission(file, options)
-	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes, "shard_seconds", options.ShardSeconds, "replay", file.IsReplay)
+	submission, asked := newSubmission(file, options)
+	return c.withUploads(ctx, []*jobfile.Job{file}, options.OnUpload, func() (Job, error) { return c.create(ctx, "/jobs"+asked, submission, options.Key) })
+}
+
+// withUploads submits, and sends whatever the pool then lacks of some jobs' files.
+func (c *Client) withUploads(ctx context.Context, files []*jobfile.Job, onUpload func(sent, total uint64), submit func() (Job, error)) (Job, error) {
 	for round := 1; ; round++ {
-		job, err := c.create(ctx, path, submission, options.Key)
+		job, err := submit()
 		refused, ok := errors.AsType[*Error](err)
 		if ok && strings.HasSuffix(refused.Message, `unknown field "shard_clocks"`) {
 			return job, errors.New("the pool is too old for a kernel that reads the clock: its operator must upgrade it first")
@@ -163,14 +167,35 @@ func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options S
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
 			return job, err
 		}
-		err = c.uploadMissing(ctx, file, refused.Missing, options.OnUpload)
-		if refused, ok = errors.AsType[*Error](err); err != nil && (!ok || refused.Status != http.StatusConflict) { // or its chunks were cleared away
-			return Job{}, err
-		}
-		if err := file.Local.CheckUnchanged(); err != nil {
-			return Job{}, err
+		for i, missing := range shareOut(refused.Missing, files) {
+			if len(missing) == 0 {
+				continue
+			}
+			err = c.uploadMissing(ctx, files[i], missing, onUpload)
+			if refused, ok := errors.AsType[*Error](err); err != nil && (!ok || refused.Status != http.StatusConflict) { // or its chunks were cleared away
+				return Job{}, err
+			}
+			if err := files[i].Local.CheckUnchanged(); err != nil {
+				return Job{}, err
+			}
 		}
 	}
+}
+
+// shareOut gives each hash to a job that has that file. The first job gets those that none has, and its upload then fails.
+func shareOut(missing []contract.Hash, files []*jobfile.Job) [][]contract.Hash {
+	holders := map[contract.Hash]int{}
+	for i := len(files) - 1; i >= 0 && len(files) > 1; i-- {
+		holders[contract.HashOf(files[i].Submitted)] = i
+		for _, input := range files[i].Contract.Inputs {
+			holders[input.Hash] = i
+		}
+	}
+	shares := make([][]contract.Hash, len(files))
+	for _, hash := range missing {
+		shares[holders[hash]] = append(shares[holders[hash]], hash)
+	}
+	return shares
 }
 
 // Extend makes a new job like a sealed one, but with more shards. Its result
@@ -188,8 +213,9 @@ func (c *Client) create(ctx context.Context, path string, body any, key string) 
 	return job, err
 }
 
-// newSubmission also returns the jobs that the seals of its first results name.
-func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, sealedAs []string) {
+// newSubmission also returns the query that goes with it.
+func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, asked string) {
+	var sealedAs []string // the jobs that the seals of its first results name
 	terms := file.Contract
 	s = Submission{
 		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
@@ -226,5 +252,6 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		s.Outputs[o.Name] = output
 	}
 	s.RestsOn = append(s.RestsOn, options.RestsOn...)
-	return s, sealedAs
+	return s, query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes,
+		"shard_seconds", options.ShardSeconds, "replay", file.IsReplay)
 }

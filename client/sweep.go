@@ -23,6 +23,7 @@ type Variant struct {
 var sweepPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$`)
 
 // SubmitSweep makes a set of the variants, which run level with each other. A second call with the same id makes only the jobs that are missing.
+// The pool takes all of them or none. Only if it is too old for that, or they differ in thousands of files, are they submitted one by one.
 func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.Variant, options SubmitOptions) (submitted []Variant, err error) {
 	if !sweepPattern.MatchString(id) {
 		return nil, errors.New("a sweep's id is up to 64 letters, digits, _, . and -, and starts with neither of the last two")
@@ -41,7 +42,13 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 	if err != nil {
 		return nil, err
 	}
-	options.Key, options.Set, options.Abreast = "", set.ID, true
+	options.Key, options.Set, options.Place, options.Parameters, options.Afresh, options.Labels = "", "", "", nil, false, labels
+	if whole, err := c.submitAtOnce(ctx, set, variants, options); err == nil {
+		return whole.Members.Variants(), nil
+	} else if !errors.Is(err, errNotAtOnce) {
+		return nil, err
+	}
+	options.Set, options.Abreast = set.ID, true
 	for i, v := range variants {
 		options.Place, options.Parameters = strconv.Itoa(i+1), v.Parameters
 		options.Labels = slices.Concat(labels, []string{fmt.Sprintf("variant:%d/%d", i+1, len(variants))}, jobfile.Assignments(v.Parameters))
@@ -94,10 +101,12 @@ func (c *Client) CancelSweep(ctx context.Context, id string) (variants []Variant
 	if err != nil {
 		return nil, 0, err
 	}
-	places := map[string]bool{}
+	places, endedByItself := map[string]bool{}, map[string]bool{}
+	for _, job := range after.Members.Jobs {
+		endedByItself[job.ID] = job.State != Cancelled
+	}
 	for _, job := range slices.Concat(before.Members.Jobs, before.Members.Earlier) {
-		endedByItself := slices.ContainsFunc(after.Members.Jobs, func(now Job) bool { return now.ID == job.ID && now.State != Cancelled })
-		if (!job.State.Ended() || job.WorkKept) && !endedByItself {
+		if (!job.State.Ended() || job.WorkKept) && !endedByItself[job.ID] {
 			places[job.Place] = true
 		}
 	}

@@ -12,9 +12,12 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
+// noSuchEndpoint is how a pool answers that takes variants only one by one.
+var noSuchEndpoint = answer(http.StatusNotFound, client.Error{Message: "the API has no endpoint"})
+
 func TestACancelledSweepIsNotCalledSubmitted(t *testing.T) {
 	another := func(http.ResponseWriter, *http.Request) { t.Error("the refused sweep made a job") }
-	pool := must(client.New(gateways(t, inTurn(running, answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}), another))))
+	pool := must(client.New(gateways(t, inTurn(running, noSuchEndpoint, answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}), another))))
 	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}, {Job: jobFile(t)}}, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "another id") {
 		t.Errorf("got %v", err)
 	}
@@ -27,7 +30,11 @@ func TestASweepListsSharedInputsBeforeItsFirstVariantAndNotForEach(t *testing.T)
 		for _, path := range file.InputPaths {
 			_ = os.Remove(path) // which a further listing would show
 		}
-		running(w, r)
+		if strings.HasSuffix(r.URL.Path, "/variants") {
+			noSuchEndpoint(w, r)
+		} else {
+			running(w, r)
+		}
 	})))
 	variants := []jobfile.Variant{{Job: file}, {Job: file}}
 	if _, err := pool.SubmitSweep(t.Context(), "s", variants, client.SubmitOptions{}); err != nil {

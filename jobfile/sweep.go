@@ -13,8 +13,8 @@ import (
 	"github.com/tidepool-compute/tidepool/inputs"
 )
 
-// MaxVariants is half of the jobs that one analyst may have open on a pool.
-const MaxVariants = 500
+// MaxVariants is half of those that one analyst may have open on a pool.
+const MaxVariants = 10_000
 
 // ErrSweep is [Load]'s answer to a file that describes many jobs.
 var ErrSweep = errors.New("this is a sweep of many jobs: use `tidepool sweep run` or `tidepool sweep submit`")

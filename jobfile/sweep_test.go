@@ -7,7 +7,7 @@ import (
 )
 
 func TestASweepGivesItsCombinationsInOrderOrSaysWhyNot(t *testing.T) {
-	many := "[" + strings.Repeat("1, ", 30) + "]"
+	many := "[" + strings.Repeat("1, ", 101) + "]"
 	for sweep, want := range map[string]string{
 		"[sweep]\nb = [1e6, 2.5e-7]\na = [true, 'x']":          "[[a=true b=1000000] [a=true b=0.00000025] [a=x b=1000000] [a=x b=0.00000025]]",
 		"[[sweep]]\na = 0\n[[sweep]]\na = [-1, 2]":             "[[a=0] [a=-1] [a=2]]",
@@ -17,7 +17,7 @@ func TestASweepGivesItsCombinationsInOrderOrSaysWhyNot(t *testing.T) {
 		"[sweep]\na = [[1]]":                                   "sweep.a: item 1",
 		"[sweep]\n'a b' = 1":                                   "a parameter's name",
 		"[sweep]\nshards = [1, 2]":                             "a column of its own",
-		fmt.Sprintf("[sweep]\na = %s\nb = %[1]s\nc = 1", many): "over 500 variants",
+		fmt.Sprintf("[sweep]\na = %s\nb = %[1]s\nc = 1", many): "over 10000 variants",
 	} {
 		file, err := parseFile([]byte(sample+"\n"+sweep), "job.toml")
 		var variants [][]string

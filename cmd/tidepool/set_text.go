@@ -57,8 +57,8 @@ func writeMembers(w io.Writer, set client.Job) {
 	if set.Members.Partial {
 		fmt.Fprintln(w, "It has other jobs, which are not shared with you.")
 	}
-	if len(shown) < len(jobs) {
-		fmt.Fprintf(w, "For the other %s, run: tidepool job list --set %s\n", count(len(jobs)-len(shown)), set.ID)
+	if others := set.Members.Count + len(set.Members.Earlier) - len(shown); others > 0 {
+		fmt.Fprintf(w, "For the other %s, run: tidepool job list --set %s\n", count(others), set.ID)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -60,7 +61,11 @@ func waitForJob(cmd *cobra.Command, pool *client.Client, id, label string) (clie
 func newStatusCommand() *cobra.Command {
 	return poolCommand("status JOB", "Show how far a job has come", "tidepool status 5f0c2a9be1d4773a",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			job, err := pool.Status(cmd.Context(), args[0])
+			status := func(ctx context.Context, id string) (client.Job, error) { return pool.Summary(ctx, id, shownMembers) }
+			if cli.WantsJSON(cmd) {
+				status = pool.Status
+			}
+			job, err := status(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -45,11 +47,10 @@ func newSweepSubmitCommand() *cobra.Command {
 			id = cmp.Or(id, strings.ToLower(rand.Text()[:12]))
 			variants, err := pool.SubmitSweep(cmd.Context(), id, files, options)
 			if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
-				err = errors.New("contact with the pool was lost") // its own text names one variant's key
+				return fmt.Errorf("contact with the pool was lost: the same command with --id %s makes only the variants that are missing, if any are", id)
 			} else if err != nil && len(variants) == 0 {
 				return err
-			}
-			if err != nil {
+			} else if err != nil {
 				return fmt.Errorf("%d of %d variants are submitted, and the same command with --id %s makes only the rest: %w", len(variants), len(files), id, err)
 			}
 			return cli.Print(cmd, sweepJobs{id, variants}, func(w io.Writer) {
@@ -96,8 +97,8 @@ func newSweepTableCommand() *cobra.Command {
 			if err == nil {
 				err = table.check(terms)
 			}
-			for i := 0; i < len(variants) && err == nil && !wait; i++ {
-				variants[i].Job, err = pool.PartialOutputs(cmd.Context(), variants[i].ID)
+			if err == nil && !wait {
+				err = fetchEach(cmd.Context(), variants, pool.PartialOutputs)
 			}
 			if err != nil {
 				return err
@@ -128,28 +129,50 @@ func throughOutages(cmd *cobra.Command, waits bool, call func() error) error {
 	}
 }
 
+// fetchEach replaces the job of each variant with what fetch gives for its id.
+func fetchEach(parent context.Context, variants []client.Variant, fetch func(ctx context.Context, id string) (client.Job, error)) error {
+	const atOnce = 8 // which hides the way to the pool, and leaves other analysts their turns
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(atOnce)
+	for i := 0; i < len(variants) && ctx.Err() == nil; i++ {
+		group.Go(func() (err error) { variants[i].Job, err = fetch(ctx, variants[i].ID); return err })
+	}
+	return cmp.Or(group.Wait(), parent.Err())
+}
+
 // waitForSweep returns the variants with their outputs. It goes on with the jobs that a stop puts in their places meanwhile.
 func waitForSweep(cmd *cobra.Command, pool *client.Client, id string, variants []client.Variant) (_ []client.Variant, err error) {
-	ended := map[string]client.Job{}
 	for {
-		newlyCancelled := false
-		for i, v := range variants {
-			if _, known := ended[v.ID]; !known {
-				if ended[v.ID], err = waitForJob(cmd, pool, v.ID, fmt.Sprint("shards of variant ", v.Number)); err != nil {
-					return nil, err
-				}
-				newlyCancelled = newlyCancelled || ended[v.ID].State == client.Cancelled
-			}
-			variants[i].Job = ended[v.ID]
-		}
-		if !newlyCancelled {
-			return variants, nil
+		if err := waitWhileVariantsRun(cmd, pool, variants[0].Set); err != nil {
+			return nil, err
 		}
 		err = throughOutages(cmd, true, func() (err error) { variants, _, err = pool.Sweep(cmd.Context(), id); return err })
 		if err != nil {
 			return nil, err
 		}
+		listed := slices.Clone(variants)
+		err = fetchEach(cmd.Context(), variants, func(ctx context.Context, id string) (client.Job, error) { return pool.Wait(ctx, id, nil) })
+		if err != nil || slices.EqualFunc(listed, variants, func(a, b client.Variant) bool { return a.State == b.State }) {
+			return variants, err
+		}
 	}
+}
+
+// waitWhileVariantsRun does not wait for the set's own end, since it may still lack variants, or run jobs that are not current.
+func waitWhileVariantsRun(cmd *cobra.Command, pool *client.Client, set string) error {
+	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
+	defer bar.Close()
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	_, err := pool.Wait(ctx, set, func(job client.Job) {
+		if bar.Set(job.Progress(), job.Shards, cli.Line(job.Waiting)); job.Members != nil && job.Members.Ended == job.Members.Count {
+			stop()
+		}
+	})
+	if ctx.Err() != nil {
+		return cmd.Context().Err()
+	}
+	return err
 }
 
 func newSweepStopCommand() *cobra.Command {

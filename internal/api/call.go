@@ -48,6 +48,8 @@ type call struct {
 	account *schema.Account
 	// sharedJob is the other analyst's job that it reads, if any.
 	sharedJob atomic.Uint64
+	// lists is how many of a set's jobs it wants in its answer.
+	lists listing
 	// bodyHash is set once a JSON body has been read.
 	bodyHash contract.Hash
 	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
@@ -128,7 +130,8 @@ func (c *call) checkQuery() error {
 			return invalid("%s is %.40q, but must be true or false", name, values[0])
 		}
 	}
-	return nil
+	c.lists, err = listingOf(c)
+	return err
 }
 
 func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }

@@ -53,7 +53,7 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 		return nil, err
 	}
 	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 && configure.Group == "" {
-		return s.withReceipt(job), nil
+		return s.answerJob(c, job.id)
 	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
 }
@@ -146,8 +146,9 @@ func (s *server) cancelJob(c *call, job snapshot) (any, error) {
 func (s *server) sealJob(c *call, job snapshot) (any, error) {
 	var parked []uint64
 	err := s.check(func(l *ledger.Ledger) error {
-		reopened := slices.DeleteFunc(l.ToSeal(job.id), (*ledger.Job).Unfinished)
-		for _, j := range reopened {
+		var more room.Request
+		for _, j := range slices.DeleteFunc(l.ToSeal(job.id), (*ledger.Job).Unfinished) {
+			more.Add(j.Need())
 			if err := checkMayGoOn(l, j); err != nil {
 				return err
 			}
@@ -155,10 +156,10 @@ func (s *server) sealJob(c *call, job snapshot) (any, error) {
 				parked = append(parked, j.ID())
 			}
 		}
-		if len(reopened) == 0 {
+		if more.Jobs == 0 {
 			return nil
 		}
-		return checkOpenJobs(l, job.view.Analyst, len(reopened))
+		return checkOpenJobs(l, job.view.Analyst, more)
 	})
 	for i := 0; i < len(parked) && err == nil; i++ {
 		_, err = s.commit(c, &schema.Command{Op: &schema.Command_Unpark{Unpark: parked[i]}})

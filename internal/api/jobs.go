@@ -43,7 +43,7 @@ type snapshot struct {
 }
 
 // readJob returns a job or a set that the caller may read. Another's gets the same answer as one that never existed.
-func (s *server) readJob(c *call, name string) (snapshot, error) {
+func (s *server) readJob(c *call, name string, lists listing) (snapshot, error) {
 	endLook, err := s.beginLook(c)
 	if err != nil {
 		return snapshot{}, err
@@ -54,14 +54,13 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		id, err := ledger.ParseJobName(name)
 		switch j := l.Job(id); {
 		case err == nil && maySee(c.account.Name, l.Set(id)):
-			job, recalled = s.snapshotOfSet(l, d, l.Set(id), c.account.Name, c.Method == http.MethodGet && c.isOn("brief"))
+			job, recalled, gists = s.snapshotOfSet(l, d, l.Set(id), c.account.Name, lists)
 		case err == nil && mayRead(c.account.Name, j):
 			job = snapshot{id, s.viewJob(l, l.Groups(), j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}
-			recalled = append(recalled, recall(j, job.view))
+			recalled, gists = append(recalled, recall(j, job.view)), l.Gists(id)
 		default:
 			return snapshot{}, noSuchJob(name)
 		}
-		gists = l.Gists(id)
 		// One who has only some jobs of a set gets no more than a short answer about it.
 		if job.view.Analyst != c.account.Name && mayReadID(l, c.account.Name, id) {
 			c.sharedJob.Store(id)
@@ -77,8 +76,10 @@ func mayReadID(l *ledger.Ledger, analyst string, id uint64) bool {
 	return mayRead(analyst, l.Job(id)) || mayReadWhole(analyst, l.Set(id))
 }
 
-// namedJobOrSet returns what the request's path names, for reading.
-func (s *server) namedJobOrSet(c *call) (snapshot, error) { return s.readJob(c, c.PathValue("job")) }
+// namedJobOrSet returns what the request's path names, for reading. A set comes without its jobs.
+func (s *server) namedJobOrSet(c *call) (snapshot, error) {
+	return s.readJob(c, c.PathValue("job"), listsNone)
+}
 
 // namedJob is for a request that makes no sense of a set.
 func (s *server) namedJob(c *call) (snapshot, error) {
@@ -112,7 +113,11 @@ func (s *server) withReceipt(job snapshot) client.Job {
 
 // answerJob returns a job as it is after a command that concerned it.
 func (s *server) answerJob(c *call, id uint64) (any, error) {
-	job, err := s.readJob(c, ledger.JobName(id))
+	return s.answerNamed(c, ledger.JobName(id))
+}
+
+func (s *server) answerNamed(c *call, name string) (any, error) {
+	job, err := s.readJob(c, name, c.lists)
 	return s.withReceipt(job), err
 }
 

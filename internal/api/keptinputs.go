@@ -65,7 +65,7 @@ func (s *server) keeperOf(c *call, name string, kept client.KeptInput) (snapshot
 	if err != nil {
 		return snapshot{}, err
 	}
-	job, err := s.readJob(c, id)
+	job, err := s.readJob(c, id, listsNone)
 	return job, cmp.Or(err, job.refuseSet())
 }
 
@@ -91,9 +91,9 @@ func checkMayGoOn(l *ledger.Ledger, j *ledger.Job) error {
 func checkMayResume(l *ledger.Ledger, id uint64, stops bool) (err error) {
 	jobs := []*ledger.Job{l.Job(id)}
 	if set := l.Set(id); set != nil {
-		current, cutsFailedJobs := set.Current(), stops && set.Record().Kind == schema.SetKind_SET_KIND_SWEEP
+		cutsFailedJobs := stops && set.Record().Kind == schema.SetKind_SET_KIND_SWEEP
 		jobs = slices.DeleteFunc(slices.Clone(set.Jobs()), func(j *ledger.Job) bool {
-			mayRun := j.Running() || (j.WorkKept() || j.FirstShardsKept() && cutsFailedJobs) && slices.Contains(current, j)
+			mayRun := j.Running() || (j.WorkKept() || j.FirstShardsKept() && cutsFailedJobs) && set.IsCurrent(j)
 			return !mayRun
 		})
 	}

@@ -57,7 +57,7 @@ func (f listFilter) takesJob(l *ledger.Ledger, j *ledger.Job) bool {
 
 func (f listFilter) takesSet(v setView) bool {
 	findsMember := func(j *ledger.Job) bool { return mayRead(f.reader, j) && f.finds(j.ID(), j.Settings()) }
-	needsCare := (f.state == client.Failed || f.state == client.Paused) && v.first(f.state) != nil
+	needsCare := (f.state == client.Failed || f.state == client.Paused) && v.has(f.state)
 	return (f.state == "" || v.state() == f.state || needsCare) && (f.finds(v.set.ID(), v.set.Record().Settings) || slices.ContainsFunc(v.set.Jobs(), findsMember))
 }
 
@@ -173,7 +173,7 @@ func (s *server) listJobs(c *call) (any, error) {
 				list.Next = next
 			default:
 				add(c.job, view())
-				gists = append(gists, l.Gists(c.id())...)
+				gists = append(gists, l.RowGists(c.id(), filter.reader)...)
 			}
 			return list.Next == ""
 		})

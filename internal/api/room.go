@@ -20,6 +20,18 @@ type arrivals struct {
 	requests map[*room.Request]string
 }
 
+// with adds to a request the variants that its analyst has on their way, since many sweeps at once would each find room for thousands.
+func (a *arrivals) with(analyst string, request room.Request) room.Request {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for arriving, whose := range a.requests {
+		if whose == analyst {
+			request.Jobs, request.Variants = request.Jobs+arriving.Variants, request.Variants+arriving.Variants
+		}
+	}
+	return request
+}
+
 // expectedConcatBytes returns what the caller expects of a shard, or else one row of each concat output that has room for so many.
 func expectedConcatBytes(c *call, terms *contract.Contract) (float64, error) {
 	bytes, err := c.number("concat_bytes", contract.MaxOutputs*contract.MaxConcatBytes)

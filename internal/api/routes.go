@@ -23,10 +23,14 @@ type handler = func(*server, *call) (any, error)
 
 // withBody gives a handler the request's JSON, and its turn to make a change. A slow body keeps no turn from others.
 func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
+	return withBodyOf(maxJSONBytes, serve)
+}
+
+func withBodyOf[T any](mostBytes int64, serve func(*server, *call, T) (any, error)) handler {
 	return func(s *server, c *call) (any, error) {
 		var body T
 		stop := c.showLife() // a long body takes seconds on a slow link
-		err := c.decode(maxJSONBytes, &body)
+		err := c.decode(mostBytes, &body)
 		if stop(); err != nil {
 			return nil, err
 		}
@@ -67,6 +71,7 @@ var routes = []route{
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
 	{http.MethodPost, "/sets", analysts, withBody((*server).openSet)},
 	{http.MethodGet, "/sets", analysts, (*server).findSet},
+	{http.MethodPost, "/sets/{job}/variants", analysts, withBodyOf(maxVariantsBytes, (*server).submitVariants)},
 	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
 	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},

@@ -61,6 +61,7 @@ type server struct {
 	submitters  submitters
 	lines       *lines
 	waiters     waiters
+	forecasts   forecasts
 	// calls has each *call that is under way as a key.
 	calls sync.Map
 	// changes is rung after each command.
@@ -76,6 +77,7 @@ type server struct {
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits(), lines: newLines()}
 	s.arrivals.requests = map[*room.Request]string{}
+	s.forecasts = forecasts{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
 	s.reading = newReadingRoom()

@@ -100,18 +100,11 @@ func (s *server) addPlace(c *call, order *schema.Order, submission client.Submis
 		return nil
 	}
 	order.Place, order.Parameters = submission.Place, jobfile.Assignments(submission.Parameters)
-	if order.Place == "" || len(order.Parameters) > maxParameters {
-		return invalid("a job of a set needs a place, and may have %d parameters", maxParameters)
-	}
-	for name, value := range submission.Parameters {
-		if name == "" || strings.Contains(name, "=") {
-			return invalid("a parameter needs a name, without = in it")
-		} else if err := checkText("a parameter", name+"="+value); err != nil {
-			return err
-		}
+	if order.Place == "" {
+		return invalid("a job of a set needs a place")
 	}
 	order.Set, _ = ledger.ParseJobName(submission.Set)
-	return cmp.Or(checkText("place", order.Place), s.check(func(l *ledger.Ledger) error {
+	return cmp.Or(checkParameters(submission.Parameters), checkText("place", order.Place), s.check(func(l *ledger.Ledger) error {
 		set := l.Set(order.Set)
 		if set == nil || set.Record().Analyst != c.account.Name {
 			return refuse(http.StatusNotFound, "you have no study or sweep %.40q", submission.Set)
@@ -121,6 +114,20 @@ func (s *server) addPlace(c *call, order *schema.Order, submission client.Submis
 		}
 		return nil
 	}))
+}
+
+func checkParameters(parameters map[string]string) error {
+	if len(parameters) > maxParameters {
+		return invalid("a job may have %d parameters", maxParameters)
+	}
+	for name, value := range parameters {
+		if name == "" || strings.Contains(name, "=") {
+			return invalid("a parameter needs a name, without = in it")
+		} else if err := checkText("a parameter", name+"="+value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // viewParameters shows both values if the labels of a sweep from before there were sets gave a name two.
@@ -174,7 +181,7 @@ func mayReadWhole(analyst string, set *ledger.Set) bool {
 
 // maySee is also true of one who has only some of its jobs. They are shown nothing but those.
 func maySee(analyst string, set *ledger.Set) bool {
-	return mayReadWhole(analyst, set) || set != nil && slices.ContainsFunc(set.Jobs(), func(j *ledger.Job) bool { return mayRead(analyst, j) })
+	return mayReadWhole(analyst, set) || set != nil && set.ShowsAnyTo(analyst)
 }
 
 func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {

@@ -3,6 +3,9 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -18,58 +21,39 @@ const (
 	namedPlaces = 3
 	// An outlook can take a millisecond under the ledger's lock, and an open page asks every two seconds.
 	mostOutlooks = 16
+	// The time left of a set with over manyRunning jobs is worked out once in forecastLife.
+	manyRunning, forecastLife = 200, 2 * time.Second
 )
 
-// A setView is the members of a set that one analyst may read.
+// A setView is a set as one analyst may read it.
 type setView struct {
 	set    *ledger.Set
 	reader string
-	// earlier has the jobs that are unfinished, though they are not current.
-	current, earlier []*ledger.Job
-	// unfilled counts the places that have no job, whoever may read it.
-	unfilled int
-	// partial says that the reader may not see all of the current jobs.
-	partial bool
+	*ledger.SetTotals
 }
 
 func newSetView(set *ledger.Set, reader string) setView {
-	current, partial := set.CurrentFor(reader)
-	v := setView{set: set, reader: reader, partial: partial, unfilled: set.Unfilled()}
-	for _, j := range set.Jobs() {
-		isCurrent := len(current) > 0 && current[0] == j
-		if isCurrent {
-			current = current[1:]
-		}
-		switch {
-		case !mayRead(reader, j):
-		case isCurrent:
-			v.current = append(v.current, j)
-		case j.Unfinished():
-			v.earlier = append(v.earlier, j)
-		}
-	}
-	return v
+	return setView{set, reader, set.TotalsFor(reader)}
 }
 
-// first returns the first job in a state, or nil. An earlier job counts only while it takes or holds work.
-func (v setView) first(state client.State) *ledger.Job {
-	jobs := v.current
-	if !state.Ended() {
-		jobs = slices.Concat(v.current, v.earlier)
+// has reports whether some job is running, paused or failed. An earlier job counts only while it takes or holds work.
+func (v setView) has(state client.State) bool {
+	switch state {
+	case client.Running:
+		return len(v.Running)+len(v.EarlierRunning) > 0
+	case client.Paused:
+		return v.Paused+v.EarlierPaused > 0
 	}
-	if at := slices.IndexFunc(jobs, func(j *ledger.Job) bool { return stateOf(j) == state }); at >= 0 {
-		return jobs[at]
-	}
-	return nil
+	return len(v.Failed) > 0
 }
 
 func (v setView) state() client.State {
 	for _, state := range []client.State{client.Running, client.Paused} {
-		if v.first(state) != nil {
+		if v.has(state) {
 			return state
 		}
 	}
-	state := states[v.set.EndOf(v.current)]
+	state := states[v.set.EndOf(v.SetTotals)]
 	if state == client.Running && v.set.Record().Settings.Paused {
 		return client.Paused
 	}
@@ -79,9 +63,12 @@ func (v setView) state() client.State {
 // viewSet returns a set as one row, without its jobs.
 func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) client.Job {
 	r := v.set.Record()
-	members := &client.Members{Kind: client.SetKind(ledger.SetKindName(r.Kind)), Count: len(v.current), Places: r.Places, MoreToCome: r.MoreToCome, Partial: v.partial}
+	members := &client.Members{
+		Kind: client.SetKind(ledger.SetKindName(r.Kind)), Places: r.Places, MoreToCome: r.MoreToCome, Partial: v.Partial,
+		Count: v.Jobs, Ended: v.Ended, Failed: len(v.Failed), Paused: v.Paused, Done: l.Progress(v.set, v.reader),
+	}
 	row := client.Job{
-		ID: ledger.JobName(r.Id), State: v.state(), Members: members,
+		ID: ledger.JobName(r.Id), State: v.state(), Members: members, Shards: v.Shards, Accepted: v.Accepted, Screened: v.Screened, Runs: v.Runs,
 		Analyst: r.Analyst, Assurance: coordinator.AssuranceName(v.set.Assurance()), Group: r.Group, Submitted: timeOf(r.Submitted),
 	}
 	if r.Kind == schema.SetKind_SET_KIND_SWEEP {
@@ -94,37 +81,22 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 		row.Priority, row.HasReport = r.Settings.Priority, len(r.Settings.Report) > 0 && (!r.EarlierReport || gaveNoResult)
 		row.EarlierReport = row.HasReport && r.EarlierReport
 	}
-	var ended int64
-	for _, j := range v.current {
-		shards := j.Contract().Shards
-		row.Shards, row.Accepted, row.Screened, row.Runs = row.Shards+shards, row.Accepted+j.Accepted(), row.Screened+j.Screened(), row.Runs+j.Runs()
-		if !j.Running() {
-			members.Ended, ended = members.Ended+1, max(ended, j.Ended())
-		}
-		switch stateOf(j) {
-		case client.Failed:
-			members.Failed++
-		case client.Paused:
-			members.Paused++
-		}
-		if row.Dispute == nil && j.Dispute() != nil {
-			row.Dispute = viewDispute(l, j, v.reader)
-			row.Dispute.Source = cmp.Or(row.Dispute.Source, ledger.JobName(j.ID()))
-		}
+	if len(v.Disputed) > 0 {
+		row.Dispute = viewDispute(l, v.Disputed[0], v.reader)
+		row.Dispute.Source = cmp.Or(row.Dispute.Source, ledger.JobName(v.Disputed[0].ID()))
 	}
-	members.Done = l.Progress(v.set, v.reader)
 	if row.State.Ended() {
-		row.Ended = timeOf(max(ended, r.Submitted)) // a later run may have taken up all its jobs
+		row.Ended = timeOf(max(v.LastEnd(), r.Submitted)) // a later run may have taken up all its jobs
 	}
 	switch row.State {
 	case client.Running:
 		s.viewOutlook(l, d, v, &row)
 	case client.Failed:
-		if v.first(client.Failed) == nil {
-			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted, or never submitted: submit it again to run those", v.unfilled, r.Places)
+		if len(v.Failed) == 0 {
+			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted, or never submitted: submit it again to run those", v.set.Unfilled(), r.Places)
 			break
 		}
-		failed := viewRecord(l, l.Groups(), v.first(client.Failed), v.reader)
+		failed := viewRecord(l, l.Groups(), v.Failed[0], v.reader)
 		row.Failure, row.Log, row.WorkKept = fmt.Sprintf("%s (job %s): %s", failed.Place, failed.ID, failed.Failure), failed.Log, failed.WorkKept
 	}
 	return row
@@ -132,51 +104,105 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 
 // viewOutlook adds to a running set's row what is under way, and how long that will take or what it waits for.
 func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView, row *client.Job) {
-	var running []uint64
-	for _, j := range slices.Concat(v.current, v.earlier) {
-		if stateOf(j) != client.Running {
-			continue
-		}
-		if running = append(running, j.ID()); len(row.Members.Running) < namedPlaces {
-			row.Members.Running = append(row.Members.Running, cmp.Or(j.Order().Place, ledger.JobName(j.ID())))
-		}
+	running := v.Running
+	if len(v.EarlierRunning) > 0 {
+		running = slices.Concat(running, v.EarlierRunning)
+	}
+	for _, j := range running[:min(len(running), namedPlaces)] {
+		row.Members.Running = append(row.Members.Running, cmp.Or(j.Order().Place, ledger.JobName(j.ID())))
 	}
 	if len(running) == 0 {
 		row.Waiting = "its command has yet to finish it, or to submit more jobs: if that has ended, run it again"
-		if v.unfilled > 0 {
+		if v.set.Unfilled() > 0 {
 			row.Waiting = "its next jobs have not been submitted: if the command that submits them has ended, run it again"
 		}
 		return
 	}
 	// A job comes after its sources, so the first is the one that others may be waiting for.
-	row.Waiting = s.viewJob(l, l.Groups(), l.Job(running[0]), d, v.reader).Waiting
-	if left, known := d.TimeLeft(running...); known && row.Waiting == "" && row.Members.Paused == 0 {
-		row.SecondsLeft = left.Round(time.Millisecond).Seconds()
+	if row.Waiting = s.viewJob(l, l.Groups(), running[0], d, v.reader).Waiting; row.Waiting == "" && v.Paused == 0 {
+		row.SecondsLeft = s.forecasts.of(d, v, running).Round(time.Millisecond).Seconds()
 	}
 }
 
-// snapshotOfSet stands in for a job's, with a record that has only its settings. A brief one lists the set's jobs only once it has ended.
-func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *ledger.Set, reader string, brief bool) (snapshot, []recollection) {
-	v := newSetView(set, reader)
-	row, settings := s.viewSet(l, d, v), &schema.Settings{}
+// forecasts keeps the time left of large sets, since it takes a look at each running job. The ledger's lock guards it.
+type forecasts map[forecastKey]keptForecast
+
+type forecastKey struct {
+	set    uint64
+	reader string
+}
+
+type keptForecast struct {
+	left time.Duration
+	made time.Time
+}
+
+// of returns zero if the time is not known.
+func (f forecasts) of(d *dispatch.Dispatcher, v setView, running []*ledger.Job) time.Duration {
+	key := forecastKey{v.set.ID(), v.reader}
+	if kept, found := f[key]; found && time.Since(kept.made) < forecastLife {
+		return kept.left
+	}
+	ids := make([]uint64, len(running))
+	for i, j := range running {
+		ids[i] = j.ID()
+	}
+	left, known := d.TimeLeft(ids...)
+	if !known {
+		left = 0
+	}
+	if len(running) > manyRunning {
+		maps.DeleteFunc(f, func(_ forecastKey, old keptForecast) bool { return time.Since(old.made) >= forecastLife })
+		f[key] = keptForecast{left, time.Now()}
+	}
+	return left
+}
+
+// A listing says how many of a set's jobs an answer lists, while the set is under way and once it has ended.
+type listing struct{ underWay, ended int }
+
+var listsAll, listsNone = listing{math.MaxInt, math.MaxInt}, listing{}
+
+// listingOf returns what a request asks for.
+func listingOf(c *call) (listing, error) {
+	asked := listsAll
+	if c.parameter("jobs") != "" {
+		most, err := c.number("jobs", ledger.MaxSetJobs)
+		if asked = (listing{int(most), int(most)}); err != nil {
+			return asked, err
+		}
+	}
+	if c.Method == http.MethodGet && c.isOn("brief") {
+		asked.underWay = 0
+	}
+	return asked, nil
+}
+
+// snapshotOfSet stands in for a job's, with a record that has only its settings.
+func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *ledger.Set, reader string, lists listing) (_ snapshot, recalled []recollection, gists []ledger.Gist) {
+	row, settings := s.viewSet(l, d, newSetView(set, reader)), &schema.Settings{}
 	if mayReadWhole(reader, set) {
 		settings = set.Record().Settings.CloneVT()
 	}
-	var recalled []recollection
+	most := lists.underWay
+	if row.State.Ended() {
+		most = lists.ended
+	}
+	gists = l.RowGists(set.ID(), reader)
 	outlooks, groups := 0, l.Groups()
-	views := func(jobs []*ledger.Job) (views []client.Job) {
+	views := func(jobs []*ledger.Job) []client.Job {
+		views := slices.Grow([]client.Job(nil), len(jobs))
 		for _, j := range jobs {
 			job := viewRecord(l, groups, j, reader)
 			if job.State == client.Running && outlooks < mostOutlooks {
 				job, outlooks = s.viewJob(l, groups, j, d, reader), outlooks+1
 			}
 			job.Log = ""
-			views, recalled = append(views, job), append(recalled, recall(j, job))
+			views, recalled, gists = append(views, job), append(recalled, recall(j, job)), append(gists, l.Gists(j.ID())...)
 		}
 		return views
 	}
-	if !brief || row.State.Ended() {
-		row.Members.Jobs, row.Members.Earlier = views(v.current), views(v.earlier)
-	}
-	return snapshot{id: set.ID(), view: row, record: &schema.Job{Settings: settings}}, recalled
+	current, earlier := set.Listed(reader, most)
+	row.Members.Jobs, row.Members.Earlier = views(current), views(earlier)
+	return snapshot{id: set.ID(), view: row, record: &schema.Job{Settings: settings}}, recalled, gists
 }

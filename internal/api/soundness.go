@@ -50,8 +50,20 @@ func (s *server) checkSeals(recalled ...recollection) error {
 
 // checkGists may wait a second for a slow follower, so its caller must not keep a turn to look.
 func (s *server) checkGists(gists []ledger.Gist) error {
-	if s.others.Contradict(gists) {
-		return errContradicted
+	if !s.others.Contradict(gists) {
+		return nil
 	}
-	return nil
+	// A set's totals do not show which of its jobs differs, and the coordinators must compare that one.
+	var ofMembers []ledger.Gist
+	_ = s.check(func(l *ledger.Ledger) error { // the answer is a refusal anyway
+		for _, gist := range gists {
+			if set := l.TotalledSet(gist); set != nil {
+				set.ForgetTotals()
+				ofMembers = append(ofMembers, l.Gists(set.ID())...)
+			}
+		}
+		return nil
+	})
+	s.others.Contradict(ofMembers)
+	return errContradicted
 }

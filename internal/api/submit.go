@@ -14,50 +14,51 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
-const maxOpenJobs = 1000
+// The variants of sweeps are counted apart, since few of them have blocks at a time.
+const maxOpenJobs, maxOpenVariants = 1000, 2 * jobfile.MaxVariants
 
 // maxFailedJobs bounds those that stay there for the shards before their failure. The pool never drops those by itself.
 const maxFailedJobs = 3000
 
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
 func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
-	terms, badTerms := outline(submission)
-	order, badOrder := orderFor(submission)
-	settings := &schema.Settings{Name: submission.Name, Labels: editSet(nil, submission.Labels, nil), Priority: submission.Priority}
-	err := cmp.Or(badTerms, badOrder, checkSettings(settings))
+	terms, submit, err := s.draft(c, submission)
 	if err != nil {
 		return nil, err
 	}
-	if terms.KeepsFiles() {
-		if order.FileBytes, err = c.number("file_bytes", sandbox.MaxOutBytes); err != nil {
-			return nil, err
-		}
-	}
-	if settings.Columns, err = columnsFor(submission, terms); err != nil {
-		return nil, err
-	}
-	if order.ConcatBytes, err = expectedConcatBytes(c, terms); err != nil {
-		return nil, err
-	}
-	if order.ShardSeconds, err = c.number("shard_seconds", maxShardSeconds); err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(s.addAllSources(c, submission, terms, order), s.addPlace(c, order, submission)); err != nil {
-		return nil, err
-	}
 	return s.withFiles(c, func() (any, error) {
-		if err := s.findFiles(c, submission.Kernel, terms, order); err != nil {
+		if err := s.findFiles(c, submission.Kernel, terms, submit.Order); err != nil {
 			return nil, err
 		}
-		if err := s.checkExportable(c, terms, order); err != nil {
-			return nil, err
-		}
-		return s.submit(c, terms, &schema.Submit{Order: order, Settings: settings, Afresh: submission.Afresh && order.Set != 0})
+		return s.submit(c, terms, submit)
 	})
+}
+
+// draft returns a submission's contract and command, as far as they do not depend on its files.
+func (s *server) draft(c *call, submission client.Submission) (*contract.Contract, *schema.Submit, error) {
+	terms, badTerms := outline(submission)
+	order, badOrder := orderFor(submission)
+	settings := &schema.Settings{Name: submission.Name, Labels: editSet(nil, submission.Labels, nil), Priority: submission.Priority}
+	if err := cmp.Or(badTerms, badOrder, checkSettings(settings)); err != nil {
+		return nil, nil, err
+	}
+	var badFiles, badColumns, badRows, badSeconds error
+	if terms.KeepsFiles() {
+		order.FileBytes, badFiles = c.number("file_bytes", sandbox.MaxOutBytes)
+	}
+	settings.Columns, badColumns = columnsFor(submission, terms)
+	order.ConcatBytes, badRows = expectedConcatBytes(c, terms)
+	order.ShardSeconds, badSeconds = c.number("shard_seconds", maxShardSeconds)
+	if err := cmp.Or(badFiles, badColumns, badRows, badSeconds); err != nil {
+		return nil, nil, err
+	}
+	err := cmp.Or(s.addAllSources(c, submission, terms, order), s.addPlace(c, order, submission))
+	return terms, &schema.Submit{Order: order, Settings: settings, Afresh: submission.Afresh && order.Set != 0}, err
 }
 
 func isGone(err error) bool {
@@ -80,8 +81,10 @@ func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contra
 	if terms.Kernel, err = s.admissions.admitted(c.Context(), key); err != nil {
 		return err
 	}
-	order.Packs, err = s.findPacks(c, terms)
-	return err
+	if order.Packs, err = s.findPacks(c, terms); err != nil {
+		return err
+	}
+	return s.checkExportable(c, terms, order)
 }
 
 // sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
@@ -188,23 +191,29 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 	if err := cmp.Or(checkMayReadFiles(l, order.Analyst, order.KeptBy...), checkGroup(l, placed)); err != nil {
 		return nil, err
 	}
-	return s.bookJobs(l, order.Analyst, room.Request{Jobs: 1, Need: room.NeedOf(terms, order)})
+	var request room.Request
+	request.Add(room.NeedOf(terms, order))
+	return s.bookJobs(l, order.Analyst, request)
 }
 
 // bookJobs is [server.bookRoom] for some new jobs, which it also refuses if their analyst would have too many.
 func (s *server) bookJobs(l *ledger.Ledger, analyst string, request room.Request) (release func(), err error) {
-	if err := checkOpenJobs(l, analyst, request.Jobs); err != nil {
+	if err := checkOpenJobs(l, analyst, s.arrivals.with(analyst, request)); err != nil {
 		return nil, err
 	}
 	return s.bookRoom(l, analyst, request)
 }
 
 // checkOpenJobs leaves out screened jobs, since the ledger bounds their votes by itself.
-func checkOpenJobs(l *ledger.Ledger, analyst string, more int) error {
-	if open := l.UnfinishedJobs(analyst); open+more > maxOpenJobs {
+func checkOpenJobs(l *ledger.Ledger, analyst string, more room.Request) error {
+	use := l.TakenBy(analyst)
+	if open := use.Jobs - use.Variants; more.Jobs > more.Variants && open+more.Jobs-more.Variants > maxOpenJobs {
 		return refuse(http.StatusConflict, "you have %d jobs that are running, paused or out of time, and %d is the limit: wait for or cancel some", open, maxOpenJobs)
 	}
-	if failed := l.JobsKeepingShards(analyst); more > 0 && failed >= maxFailedJobs {
+	if use.Variants+more.Variants > maxOpenVariants {
+		return refuse(http.StatusConflict, "your sweeps have %d variants that are running, paused or out of time, and %d is the limit: wait for or cancel a sweep", use.Variants, maxOpenVariants)
+	}
+	if failed := l.JobsKeepingShards(analyst); more.Jobs > 0 && failed >= maxFailedJobs {
 		return refuse(http.StatusConflict, "you have %d failed jobs that keep their first shards, and %d is the limit: stop or delete some", failed, maxFailedJobs)
 	}
 	return nil

@@ -18,7 +18,7 @@ const (
 	maxWaitSeconds = 50
 	// reportsPerSecond is the budget, in reports of one job. Each costs the coordinators about a millisecond.
 	reportsPerSecond = 50
-	// A set's report counts as one more for so many of its jobs, if it lists them and if it only adds them up.
+	// A set's report counts as one more for so many of its jobs, if it lists them, and if it must add up a reader's part of them.
 	listedPerReport, summedPerReport = 20, 100
 	// longestHold is the most time between two reports, whatever the budget.
 	longestHold = 30 * time.Second
@@ -72,8 +72,7 @@ func (s *server) getJob(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	job, err := s.namedJobOrSet(c)
-	return s.withReceipt(job), err
+	return s.answerNamed(c, c.PathValue("job"))
 }
 
 // awaitEnd returns at once if the caller has no such job.
@@ -117,9 +116,9 @@ func (s *server) glance(c *call, id uint64) (changed <-chan struct{}, reports in
 		watched := id
 		switch set, j := l.Set(id), l.Job(id); {
 		case maySee(c.account.Name, set) && !newSetView(set, c.account.Name).state().Ended():
-			reports = 1 + len(set.Jobs())/listedPerReport
-			if c.isOn("brief") {
-				reports = 1 + len(set.Jobs())/summedPerReport
+			reports = 1 + min(len(set.Jobs()), c.lists.underWay)/listedPerReport
+			if !set.ShowsAllTo(c.account.Name) {
+				reports += len(set.Jobs()) / summedPerReport
 			}
 			watched = decisiveFor(c.account.Name, set)
 		case mayRead(c.account.Name, j) && !stateOf(j).Ended():

@@ -157,7 +157,7 @@ func (p *oldPool) submit(shards uint64) uint64 {
 	order := &schema.Order{Id: id, Analyst: fmt.Sprint("analyst", id%analysts), Key: terms.Seed, Contract: terms.Encode(), SubmittedKernel: kernel[:]}
 	if p.core.leading { // what the API asks before it proposes a job
 		l.JobByKey(order.Analyst, order.Key)
-		l.UnfinishedJobs(order.Analyst)
+		l.TakenBy(order.Analyst)
 		l.RoomOn(room.Disks{})
 	}
 	p.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})

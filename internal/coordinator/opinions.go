@@ -62,6 +62,9 @@ func (c *Coordinator) opinionOf(gists []ledger.Gist) (opinion Opinion, err error
 	err = ledger.Reading(func() {
 		if at := slices.IndexFunc(gists, c.core.ledger.Contradicts); at >= 0 {
 			opinion.Differs = gists[at].ID
+			if set := c.core.ledger.TotalledSet(gists[at]); set != nil {
+				set.ForgetTotals() // in case the fault is in those
+			}
 		}
 	})
 	return opinion, err

@@ -99,15 +99,3 @@ func TestKnownBug_late_miscompile_stalls_a_seal(t *testing.T) {
 		t.Errorf("after 100 minutes it is %s, and waits for %q", describeJob(s.ledger.Job(1)), s.dispatcher.Waiting(1))
 	}
 }
-
-func TestKnownBug_sweep_stop_passes_over_an_ended_extension(t *testing.T) {
-	r, first, second := sealedSweep(t)
-	r.add("1", "a", 100, extending(first))
-	failed := r.add("1", "a", 200, extending(first))
-	r.compute(failed, 12, "right")
-	r.failAt(failed, 12)
-	r.mustComplete(r.add("2", "b", 10, extending(second)), "")
-	r.does(r.cancel(r.add("2", "b", 200, extending(second))))
-	r.does(r.stopAll(10))
-	r.stands("1 running 10/10, 2 sealed 10/10")
-}

@@ -82,6 +82,7 @@ func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRu
 	}
 	before, runs := shown[run], isUnderWay(s)
 	current, partial := s.CurrentFor(reader)
+	r.checkTotals(s.TotalsFor(reader), current, partial)
 	work, hasNewWork, kept := map[uint64]role{}, partial && runs && !before.runs, 0 // a reader may not see it
 	for _, j := range s.Jobs() {
 		is := role{slices.Contains(current, j), !j.Screening()}
@@ -96,6 +97,22 @@ func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRu
 		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d: %v", reader, s.ID(), before, shownProgress{now, runs, work}, r.ledger.Pool().Applied, s.Record())
 	}
 	shown[run] = shownProgress{now, runs, work}
+}
+
+// checkTotals holds the totals that a set keeps to a walk over its jobs.
+func (r *setRig) checkTotals(got *ledger.SetTotals, current []*ledger.Job, partial bool) {
+	var shards, accepted, runs uint64
+	var lastEnd int64
+	for _, j := range current {
+		if shards, accepted, runs = shards+j.Contract().Shards, accepted+j.Accepted(), runs+j.Runs(); !j.Running() {
+			lastEnd = max(lastEnd, j.Ended())
+		}
+	}
+	running := slices.DeleteFunc(slices.Clone(current), func(j *ledger.Job) bool { return !j.Running() || j.Settings().Paused })
+	if got.Jobs != len(current) || got.Shards != shards || got.Accepted != accepted || got.Runs != runs || got.LastEnd() != lastEnd ||
+		got.Partial != partial || !slices.Equal(got.Running, running) {
+		r.t.Fatalf("at entry %d, the totals are %+v: %s", r.ledger.Pool().Applied, got, r.everything())
+	}
 }
 
 func (l *life) checkProgress() {
@@ -116,7 +133,7 @@ func (l *life) checkGists() {
 	for _, j := range jobs[max(len(jobs)-jobsShown, 0):] {
 		now = append(now, l.ledger.Gists(j.ID())...)
 	}
-	now = append(now, l.ledger.Gists(l.set)...)
+	now = slices.Concat(now, l.ledger.Gists(l.set), l.ledger.RowGists(l.set, "analyst"))
 	l.gists = append(l.gists[max(len(l.gists)-lag, 0):], now)
 	for _, gist := range slices.Concat(l.gists[0], now) {
 		if l.follower.ledger.Contradicts(gist) {

@@ -207,7 +207,7 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 
 // checkSealed holds that a set is sealed only if each place that was planned is, at the assurance that the set shows.
 func (l *life) checkSealed(s *ledger.Set) {
-	if slices.ContainsFunc(s.Jobs(), (*ledger.Job).Running) || s.EndOf(s.Current()) != schema.State_STATE_SEALED {
+	if slices.ContainsFunc(s.Jobs(), (*ledger.Job).Running) || s.EndOf(s.TotalsFor("analyst")) != schema.State_STATE_SEALED {
 		return
 	}
 	places := map[string]bool{}

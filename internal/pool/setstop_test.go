@@ -242,3 +242,28 @@ func TestAStopThatCannotCutAnEarlierJobIsRefused(t *testing.T) {
 	r.does(r.seal(earlier))
 	r.refuses(r.stopAll(5), "takes no more jobs")
 }
+
+func TestASweepsStopTakesTheWorkOfExtensionsThatHaveEnded(t *testing.T) {
+	r, first, second := sealedSweep(t)
+	r.add("1", "a", 100, extending(first))
+	failed := r.add("1", "a", 200, extending(first))
+	r.compute(failed, 12, "right")
+	r.failAt(failed, 12)
+	r.mustComplete(r.add("2", "b", 10, extending(second)), "")
+	r.does(r.cancel(r.add("2", "b", 200, extending(second))))
+	for range 2 {
+		r.does(r.stopAll(10))
+		r.stands("1 running 10/10, 2 sealed 10/10")
+	}
+}
+
+func TestASweepsStopGoesByWhatAFailedExtensionHasKept(t *testing.T) {
+	r, first, second := sealedSweep(t)
+	r.add("1", "a", 100, extending(first))
+	failed := r.add("1", "a", 200, extending(first))
+	r.compute(failed, 12, "right")
+	r.failAt(failed, 12)
+	r.compute(r.add("2", "b", 100, extending(second)), 20, "right")
+	r.does(r.stopAll(0))
+	r.stands("1 running 12/12, 2 running 12/12")
+}

@@ -90,8 +90,8 @@ func TestTheSealOfASetNamesEveryJobThatItReopens(t *testing.T) {
 		r.screen(r.add(place, place, 40), "")
 	}
 	named := r.ledger.ToSeal(r.set)
-	if r.does(r.seal(r.set)); len(named) != 3 || r.ledger.UnfinishedJobs("analyst") != 3 {
-		t.Errorf("it named %d jobs, and reopened %d", len(named), r.ledger.UnfinishedJobs("analyst"))
+	if r.does(r.seal(r.set)); len(named) != 3 || r.ledger.TakenBy("analyst").Jobs != 3 {
+		t.Errorf("it named %d jobs, and reopened %d", len(named), r.ledger.TakenBy("analyst").Jobs)
 	}
 }
 

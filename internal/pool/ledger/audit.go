@@ -68,6 +68,11 @@ func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
 	case *schema.Command_Submit:
 		return submittedJob + JobName(l.outcome.Job)
+	case *schema.Command_SubmitVariants:
+		if made := l.madeNow(l.Set(l.outcome.Job)); made != "" {
+			return submittedJob + made
+		}
+		return "submitted " + l.nameOf(l.outcome.Job) + " again"
 	case *schema.Command_Configure:
 		fields := op.Configure.Fields
 		if op.Configure.TimeoutMs != 0 {
@@ -152,18 +157,22 @@ func (l *Ledger) describe(command *schema.Command) string {
 	return ""
 }
 
-// describeStop names the jobs that the stop has made, so that a restore can if it loses their records.
 func (book *jobBook) describeStop(s *Set) string {
+	if made := book.madeNow(s); made != "" && book.RulesVersion() >= 6 {
+		return "stopped " + book.nameOf(s.ID()) + stoppedAsJob + made
+	}
+	return "stopped " + book.nameOf(s.ID()) + " early"
+}
+
+// madeNow names the members that the command has made, so that a restore can if it loses their records.
+func (book *jobBook) madeNow(s *Set) string {
 	var made []string
 	for _, j := range s.jobs {
-		if j.LogIndex() == book.index && book.RulesVersion() >= 6 {
+		if j.LogIndex() == book.index {
 			made = append(made, JobName(j.ID()))
 		}
 	}
-	if made == nil {
-		return "stopped " + book.nameOf(s.ID()) + " early"
-	}
-	return "stopped " + book.nameOf(s.ID()) + stoppedAsJob + strings.Join(made, ", job ")
+	return strings.Join(made, ", job ")
 }
 
 // nameOf is for the id in a command that was carried out. A job's record outlives its deletion, and a set's does not.

@@ -11,7 +11,7 @@ import (
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
 func (l *Ledger) CheckBooks() error {
-	errs := []error{l.checkLists(), l.checkCounts(), l.checkObjects(), l.checkCharges(), l.checkCrates(), l.CheckEstimates()}
+	errs := []error{l.checkLists(), l.checkCounts(), l.checkObjects(), l.checkCharges(), l.checkTotals(), l.checkCrates(), l.CheckEstimates()}
 	for _, j := range l.remembered {
 		errs = append(errs, l.checkJob(j), j.checkPairs())
 	}

@@ -7,6 +7,9 @@ package ledger
 // A Gist sums up the state, the progress and the dispute of a job or a set, as they were after one command.
 type Gist struct{ ID, Index, Sum uint64 }
 
+// The gist of a set's totals has the complement of the set's id. A ledger that did not keep them then remembers unknownSum.
+const unknownSum = 0
+
 // keptGists is a fifth of a second's changes, if each of 20,000 votes a second is for another job.
 const keptGists = 1 << 12
 
@@ -53,6 +56,13 @@ func (book *jobBook) noteGists() {
 	for _, j := range book.changed {
 		g.add(j.ID(), j.gistSum())
 	}
+	for _, id := range book.updateTotals() {
+		if s := book.setsByID[id]; s != nil && s.totals != nil {
+			g.add(^id, s.totals.gistSum())
+		} else {
+			g.add(^id, unknownSum)
+		}
+	}
 	for _, s := range g.changedSets {
 		g.add(s.ID(), s.gistSum())
 		s.changed = false
@@ -84,6 +94,20 @@ func (book *jobBook) Gists(id uint64) (gists []Gist) {
 	return gists
 }
 
+// RowGists is [jobBook.Gists] for one who is shown only a set's totals, and none of its jobs.
+func (book *jobBook) RowGists(id uint64, reader string) []Gist {
+	s := book.Set(id)
+	if s == nil || !s.ShowsAllTo(reader) || book.isInMidCommand() {
+		return book.Gists(id)
+	}
+	return []Gist{{id, book.gists.through, s.gistSum()}, {^id, book.gists.through, s.wholeTotals().gistSum()}}
+}
+
+// TotalledSet returns the set whose totals a gist is of, or nil.
+func (book *jobBook) TotalledSet(g Gist) *Set { return book.Set(^g.ID) }
+
+func (book *jobBook) isInMidCommand() bool { return len(book.changed)+len(book.gists.changedSets) > 0 }
+
 // Contradicts reports whether this ledger had another gist at that entry. It is false if it cannot tell.
 func (book *jobBook) Contradicts(theirs Gist) bool {
 	g := &book.gists
@@ -98,7 +122,10 @@ func (book *jobBook) Contradicts(theirs Gist) bool {
 			break
 		}
 		if !isLater && own.ID == theirs.ID {
-			return own.Sum != theirs.Sum
+			if own.Sum == unknownSum && book.TotalledSet(theirs) != nil {
+				book.TotalledSet(theirs).wholeTotals() // so that it can tell next time
+			}
+			return own.Sum != unknownSum && own.Sum != theirs.Sum
 		}
 		changedSince = changedSince || own.ID == theirs.ID
 	}
@@ -108,6 +135,9 @@ func (book *jobBook) Contradicts(theirs Gist) bool {
 	if j := book.Job(theirs.ID); j != nil {
 		return !j.changed && j.gistSum() != theirs.Sum
 	}
-	s := book.Set(theirs.ID)
-	return s != nil && !s.changed && s.gistSum() != theirs.Sum
+	if s := book.Set(theirs.ID); s != nil {
+		return !s.changed && s.gistSum() != theirs.Sum
+	}
+	s := book.TotalledSet(theirs)
+	return s != nil && !book.isInMidCommand() && s.wholeTotals().gistSum() != theirs.Sum
 }

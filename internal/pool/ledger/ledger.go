@@ -345,6 +345,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return nil
 	case *schema.Command_Submit:
 		return l.submit(op.Submit)
+	case *schema.Command_SubmitVariants:
+		return l.submitVariants(op.SubmitVariants)
 	case *schema.Command_Configure:
 		return l.withJobOrSet(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) }, func(s *Set) error { return l.configureSet(s, op.Configure) })
 	case *schema.Command_Cancel:

@@ -72,8 +72,8 @@ func (j *Job) LeastRowBytes() uint64 {
 	return values - min(values, uint64(j.blocks)*reduce.MaxFixedBytes(j.contract, j.pageLevel))
 }
 
-// UnfinishedJobs counts an analyst's.
-func (c *charges) UnfinishedJobs(analyst string) int { return c.totals.Of(analyst).Jobs }
+// TakenBy returns what an analyst's jobs take.
+func (c *charges) TakenBy(analyst string) room.Use { return c.totals.Of(analyst) }
 
 // RoomOn returns what each analyst has of some disks. The caller may keep and change it.
 func (l *Ledger) RoomOn(disks room.Disks) *room.Standing {

@@ -18,7 +18,7 @@ type Refused struct {
 // Note takes each command once the ledger has applied it.
 func (r *Refused) Note(l *Ledger, command *schema.Command, outcome Outcome) {
 	order, set := command.GetSubmit().GetOrder(), command.GetOpenSet().GetSet()
-	if made := cmp.Or(order.GetId(), set.GetId(), command.GetStop().GetNewId()); made != 0 && outcome.Err != nil {
+	if made := cmp.Or(order.GetId(), set.GetId(), command.GetSubmitVariants().GetSet(), command.GetStop().GetNewId()); made != 0 && outcome.Err != nil {
 		r.Jobs = append(r.Jobs, Loss{made, cmp.Or(order.GetAnalyst(), set.GetAnalyst(), command.Actor)})
 	}
 	ended := cmp.Or(command.GetFinish().GetJob(), command.GetStop().GetJob(), command.GetStopSet().GetSet(), command.GetCancel(), command.GetDelete(), command.GetDeleteRuns().GetSet())

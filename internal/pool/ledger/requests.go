@@ -67,6 +67,11 @@ func (l *Ledger) forgetUploadsOfRepeat(command *schema.Command, made *Job) {
 	} else if command.GetSubmit() != nil && made != nil && made.contract != nil {
 		uploads = made.sources()
 	}
+	for _, form := range command.GetSubmitVariants().GetForms() {
+		if again, err := newJob(&schema.Job{Order: form.Order}); err == nil && isHash(form.Order.SubmittedKernel) {
+			uploads = append(uploads, again.sources()...)
+		}
+	}
 	l.noteArrived(command.Actor, uploads)
 	l.unused.blobs = append(l.unused.blobs, uploads...)
 }

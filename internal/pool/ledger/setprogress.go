@@ -18,13 +18,16 @@ const allDone = 1 << 40
 // Progress returns that of a set's latest run, from 0 to 1, by the jobs that an analyst may read. It never falls until those
 // are all done, or the run has ended. If it is then extended or sealed, it starts again: see [jobBook.noteWork].
 func (c *clerk) Progress(s *Set, analyst string) float64 {
-	whole := s.Current()
-	current, partial := s.narrowed(whole, analyst)
 	if c.RulesVersion() < termsRules { // so that leaders of both releases show the same
+		current, _ := s.CurrentFor(analyst)
 		return s.earlierDoneOf(current)
 	}
-	done := s.doneOf(current, whole)
-	if !partial {
+	own, whole := s.TotalsFor(analyst), s.wholeTotals()
+	done := s.doneBy(own.work, whole.work.jobs)
+	if own.newWork.jobs > 0 {
+		done = s.doneBy(own.newWork, whole.newWork.jobs)
+	}
+	if !own.Partial {
 		done = max(done, s.stillHeld(s.record.LeastDone))
 	}
 	for _, held := range s.record.ReadersProgress {
@@ -58,30 +61,43 @@ func (s *Set) earlierDoneOf(current []*Job) (done float64) {
 // doneOf returns how much of a whole set some of its jobs show to be done. Of the others it tells only their number: they count as not
 // begun, so that a reader who is given more of them never has a figure to take back. But one whose own jobs are all done waits for nothing.
 func (s *Set) doneOf(current, whole []*Job) uint64 {
-	if len(current) == 0 {
-		return 0
-	}
 	if slices.ContainsFunc(current, s.isNewWork) {
 		isOld := func(j *Job) bool { return !s.isNewWork(j) }
 		current, whole = slices.DeleteFunc(slices.Clone(current), isOld), slices.DeleteFunc(slices.Clone(whole), isOld)
 	}
-	var jobsDone, shardsDone, shards uint64
+	var sum work
 	for _, j := range current {
-		jobsDone += partDone(j.Done(), j.contract.Shards)
-		shardsDone, shards = shardsDone+j.Done(), shards+j.contract.Shards
+		sum = sum.plus(workOf(j), 1)
 	}
-	r, jobs := s.record, uint64(len(current))
-	expected, declared := max(jobs, uint64(len(whole))), uint64(0)
+	return s.doneBy(sum, uint64(len(whole)))
+}
+
+// doneBy is [Set.doneOf] for jobs that have been added up.
+func (s *Set) doneBy(w work, allJobs uint64) uint64 {
+	r, expected, declared := s.record, max(w.jobs, allJobs), uint64(0)
 	switch {
+	case w.jobs == 0:
+		return 0
 	case r.MoreToCome || r.CutShort:
 		expected, declared = max(expected+1, uint64(r.Places)), r.Shards
-	case shardsDone == shards:
+	case w.shardsDone == w.shards:
 		return allDone
 	}
 	if declared == 0 { // so each other job is taken to be like these
-		shards += (expected - jobs) * (shards / jobs)
+		w.shards += (expected - w.jobs) * (w.shards / w.jobs)
 	}
-	return (jobsDone/expected + partDone(shardsDone, max(shards, declared))) / 2
+	return (w.jobsDone/expected + partDone(w.shardsDone, max(w.shards, declared))) / 2
+}
+
+// work adds up some jobs. Each counts [allDone] in jobsDone once it is done.
+type work struct{ jobs, jobsDone, shards, shardsDone uint64 }
+
+func workOf(j *Job) work {
+	return work{1, partDone(j.Done(), j.contract.Shards), j.contract.Shards, j.Done()}
+}
+
+func (w work) plus(other work, times uint64) work {
+	return work{w.jobs + times*other.jobs, w.jobsDone + times*other.jobsDone, w.shards + times*other.shards, w.shardsDone + times*other.shardsDone}
 }
 
 func partDone(done, all uint64) uint64 { return uint64(float64(done) / float64(all) * allDone) }
@@ -108,9 +124,12 @@ func (book *jobBook) noteWork(j *Job, runs bool) {
 	}
 	book.holdProgress(j)
 	r, wasRunning := s.record, func(other *Job) bool { return other.Running() && (other != j || j.LogIndex() < book.index) }
-	hadEnded := !r.MoreToCome && s.ranAt != book.index && !slices.ContainsFunc(s.jobs, wasRunning)
+	isKnownIdle := !runs && s.idleAt == book.index && book.RulesVersion() >= largeSweepRules // or each of a sweep's jobs would look at all
+	hadEnded := !r.MoreToCome && s.ranAt != book.index && (isKnownIdle || !slices.ContainsFunc(s.jobs, wasRunning))
 	if !hadEnded {
 		s.ranAt = book.index
+	} else if !runs {
+		s.idleAt = book.index
 	}
 	switch {
 	case runs && (hadEnded || r.LeastDone == allDone && !r.CutShort):
@@ -123,10 +142,11 @@ func (book *jobBook) noteWork(j *Job, runs bool) {
 				r.NewWork = append(r.NewWork, other.ID())
 			}
 		}
+		slices.Sort(r.NewWork)
 	case len(r.NewWork) > 0 && !s.isNewWork(j):
-		r.NewWork = append(r.NewWork, j.ID())
+		at, _ := slices.BinarySearch(r.NewWork, j.ID())
+		r.NewWork = slices.Insert(r.NewWork, at, j.ID())
 	}
-	slices.Sort(r.NewWork)
 }
 
 // noteReaders is for a job that is about to have some readers.

@@ -19,8 +19,11 @@ type Set struct {
 	jobs   []*Job
 	places map[string][]*Job
 
-	// heldAt is the log index of the last command that has held its progress, and ranAt that of the last that found it under way.
-	heldAt, ranAt uint64
+	// totals is nil until they are asked for.
+	totals *keptTotals
+
+	// heldAt is the log index of the last command that has held its progress, and ranAt and idleAt those of the last that found it under way, or not.
+	heldAt, ranAt, idleAt uint64
 	// usedAt is the count of checkpoints when it was last asked for.
 	usedAt           uint64
 	listed           listing
@@ -34,8 +37,18 @@ type setKey struct {
 	key  string
 }
 
-// MaxSetJobs bounds what one command may have to change. It holds a sweep of 500 that is extended 40 times.
-const MaxSetJobs = 20_000
+// MaxSetJobs bounds what one command may have to change. It holds a sweep of 10,000 that is extended three times, and then stopped.
+const MaxSetJobs = 50_000
+
+// largeSweepRules is the version from which a sweep comes in one entry, a set has room for its extensions, and a stop looks at those that have ended.
+const largeSweepRules = 7
+
+func (c *clerk) mostSetJobs() int {
+	if c.RulesVersion() < largeSweepRules {
+		return 20_000
+	}
+	return MaxSetJobs
+}
 
 // ErrNoSuchSet refuses a job whose set never existed, was deleted, or is another analyst's.
 var ErrNoSuchSet error = Refusal("there is no such set")
@@ -57,6 +70,26 @@ func (s *Set) CurrentFor(analyst string) (jobs []*Job, partial bool) {
 	return s.narrowed(s.Current(), analyst)
 }
 
+// Listed returns the first of the jobs of [Set.CurrentFor], and those before them that are unfinished though they are not current.
+func (s *Set) Listed(analyst string, most int) (current, earlier []*Job) {
+	isKnown := func(j *Job) bool { return j.knownTo(analyst) }
+	for _, j := range s.jobs {
+		switch {
+		case len(current) == most:
+			return current, earlier
+		case !isKnown(j):
+		case s.holderAmong(j.record.Order.Place, isKnown) == j:
+			current = append(current, j)
+		case j.Unfinished():
+			earlier = append(earlier, j)
+		}
+	}
+	return current, earlier
+}
+
+// IsCurrent reports whether a member is its place's current job.
+func (s *Set) IsCurrent(j *Job) bool { return s.holderOf(j.record.Order.Place) == j }
+
 func (s *Set) narrowed(current []*Job, analyst string) (jobs []*Job, partial bool) {
 	if !slices.ContainsFunc(current, func(j *Job) bool { return !j.knownTo(analyst) }) {
 		return current, false
@@ -77,9 +110,9 @@ func (s *Set) currentAmong(counts func(*Job) bool) (jobs []*Job) {
 // Assurance returns the set's own, or that of a current job which has less, as one may that joined it.
 func (s *Set) Assurance() schema.Assurance {
 	least := s.record.Assurance
-	for _, j := range s.jobs {
-		if asksLess(j.record.Order.Assurance, least) && s.holderOf(j.record.Order.Place) == j {
-			least = j.record.Order.Assurance
+	for assurance, jobs := range s.wholeTotals().byAssurance {
+		if jobs > 0 && asksLess(schema.Assurance(assurance), least) {
+			least = schema.Assurance(assurance)
 		}
 	}
 	return least
@@ -149,7 +182,7 @@ func (book *jobBook) removeMember(j *Job) {
 	if book.RulesVersion() >= termsRules { // it may be checked again after the set has gone
 		j.record.GroupOfSet, j.record.FormerSet = s.record.Group, s.ID()
 	}
-	s.jobs = unlist(s.jobs, j)
+	s.jobs, s.totals = unlist(s.jobs, j), nil
 	if heir := s.holderOf(place); heir != nil && heir.Done() < heir.contract.Shards {
 		book.noteWork(heir, false)
 	}
@@ -216,7 +249,7 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 		l.unused.blobs, r.Settings.Report, r.Settings.PrivateReport = append(l.unused.blobs, reportsIn(r.Settings)...), nil, nil
 	}
 	for _, id := range open.Jobs {
-		if j := l.Job(id); j != nil && !j.Deleted() && j.record.Order.Analyst == r.Analyst && j.record.Order.Set == 0 && len(s.jobs) < MaxSetJobs {
+		if j := l.Job(id); j != nil && !j.Deleted() && j.record.Order.Analyst == r.Analyst && j.record.Order.Set == 0 && len(s.jobs) < l.mostSetJobs() {
 			l.join(s, j)
 		}
 	}

@@ -7,25 +7,22 @@ import (
 )
 
 // Unfilled counts the set's places that have no job.
-func (s *Set) Unfilled() int { return max(int(s.record.Places)-len(s.Current()), 0) }
+func (s *Set) Unfilled() int { return max(int(s.record.Places)-s.wholeTotals().Jobs, 0) }
 
 // EndOf returns how a set has ended, by some current jobs of which none is running. That is the first state which applies, so a set is sealed only if all of it is.
-func (s *Set) EndOf(current []*Job) schema.State {
-	has := func(state schema.State) bool {
-		return slices.ContainsFunc(current, func(j *Job) bool { return j.State() == state })
-	}
+func (s *Set) EndOf(current *SetTotals) schema.State {
 	switch r := s.record; {
-	case has(schema.State_STATE_FAILED):
+	case len(current.Failed) > 0:
 		return schema.State_STATE_FAILED
-	case has(schema.State_STATE_CANCELLED):
+	case current.cancelled > 0:
 		return schema.State_STATE_CANCELLED
 	case r.MoreToCome:
 		return schema.State_STATE_RUNNING
-	case r.CutShort || len(current) == 0:
+	case r.CutShort || current.Jobs == 0:
 		return schema.State_STATE_CANCELLED
 	case s.Unfilled() > 0:
 		return schema.State_STATE_FAILED
-	case has(schema.State_STATE_SCREENED):
+	case current.screened > 0:
 		return schema.State_STATE_SCREENED
 	}
 	return schema.State_STATE_SEALED
@@ -47,6 +44,9 @@ func (book *jobBook) IdleSets(outcome Outcome) []uint64 {
 }
 
 func (s *Set) hasRunningJob() bool {
+	if s.totals != nil && len(s.totals.Running) > 0 {
+		return true
+	}
 	for _, j := range slices.Backward(s.jobs) { // since the first to be submitted mostly end first
 		if j.Running() {
 			return true

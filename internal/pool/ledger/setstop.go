@@ -46,12 +46,12 @@ func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
 		if order.Group != "" && !s.allows(order.Group) && book.RulesVersion() >= termsRules {
 			return nil, s.refuseOutsider(cut.Rerun)
 		}
-		if err := cmp.Or(book.checkSources(book.orderOfRerun(s, cut.Rerun)), s.checkTakes(true)); err != nil {
+		if err := cmp.Or(book.checkSources(book.orderOfRerun(s, cut.Rerun)), book.checkTakes(s, true)); err != nil {
 			return nil, err
 		}
 	}
-	if len(s.jobs)+len(cuts) > MaxSetJobs {
-		return nil, refuse("%s would have over %d jobs: delete some of its earlier ones", s.name(), MaxSetJobs)
+	if most := book.mostSetJobs(); len(s.jobs)+len(cuts) > most {
+		return nil, refuse("%s would have over %d jobs: delete some of its earlier ones", s.name(), most)
 	}
 	return cuts, nil
 }
@@ -177,6 +177,8 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 				cut.Rerun, cut.Stopped = nil, j
 			}
 			cuts = append(cuts, cut)
+		} else if base := book.standInFor(s, j, length); base != nil {
+			cuts = append(cuts, book.planCut(s, base, length))
 		}
 	}
 	if book.RulesVersion() < ownLengthRules {
@@ -201,6 +203,29 @@ func (book *jobBook) jobsToCut(s *Set) []*Job {
 	return jobs
 }
 
+// standInFor is for a variant whose extension has come to nothing. It returns the shortest of its sealed jobs that has a length, or nil.
+func (book *jobBook) standInFor(s *Set, extension *Job, length uint64) (sealed *Job) {
+	if extension.isLive() || extension.record.Order.Extends == 0 || book.RulesVersion() < largeSweepRules {
+		return nil
+	}
+	for _, j := range book.lengthsOf(s, extension) {
+		if j.Sealed() && j.contract.Shards >= length && (sealed == nil || j.contract.Shards < sealed.contract.Shards) {
+			sealed = j
+		}
+	}
+	return sealed
+}
+
+// failedInPlaceOf returns the current job of another's place, if that did the same work, has failed, and keeps its first shards.
+func (book *jobBook) failedInPlaceOf(s *Set, j *Job) *Job {
+	current := s.holderOf(j.record.Order.Place)
+	isVariant := s.record.Kind == schema.SetKind_SET_KIND_SWEEP && book.RulesVersion() >= largeSweepRules
+	if isVariant && current != nil && current != j && book.keepsFirstShards(current, 1) && isOtherLengthOf(current, j) {
+		return current
+	}
+	return nil
+}
+
 // keepsFirstShards reports whether a job has failed, but so late that it can be cut to a length and sealed.
 func (book *jobBook) keepsFirstShards(j *Job, length uint64) bool {
 	return book.RulesVersion() >= ownLengthRules && j.FirstShardsKept() && 0 < length && length <= book.KeptShards(j) && book.checkStranded(j) == nil
@@ -215,6 +240,9 @@ func (book *jobBook) commonLength(s *Set, jobs []*Job) uint64 {
 			if same == j || same.record.Order.Extends != 0 {
 				done = max(done, book.worthKeeping(same))
 			}
+		}
+		if failed := book.failedInPlaceOf(s, j); failed != nil {
+			done = max(done, book.KeptShards(failed))
 		}
 		shortest, slowest = min(shortest, j.contract.Shards), min(slowest, j.contract.Shards, done)
 	}
@@ -277,6 +305,10 @@ func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
 				cut.Stopped = j
 			}
 		}
+	}
+	failed, lacksShards := book.failedInPlaceOf(s, current), cut.Kept == nil && (cut.Stopped == nil || book.KeptShards(cut.Stopped) < length)
+	if failed != nil && lacksShards && book.keepsFirstShards(failed, length) && book.checkStop(failed, length) == nil {
+		cut.Stopped = failed
 	}
 	if cut.Kept == nil && cut.Stopped == nil {
 		cut.Rerun = current

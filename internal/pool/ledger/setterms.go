@@ -44,7 +44,7 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 				order.Place, s.record.Key, JobName(holder.ID()))
 		}
 	}
-	return order, nil, s.checkTakes(order.Extends != 0)
+	return order, nil, book.checkTakes(s, order.Extends != 0)
 }
 
 // withTermsOf returns a copy of an order, with a set's group and assurance. Version 5 gave only the group to a job that is made from a member.
@@ -80,11 +80,11 @@ func (book *jobBook) settingsIn(order *schema.Order, own *schema.Settings) *sche
 
 // checkTakes refuses one more job to a set that is closed or full. A job that is made from a member, by an
 // extension or a stop, is no step of the run that was cut short, so only a cancelled study refuses it.
-func (s *Set) checkTakes(fromMember bool) error {
+func (book *jobBook) checkTakes(s *Set, fromMember bool) error {
 	switch {
 	case s.record.Cancelled || s.record.CutShort && !fromMember:
 		return refuse("%s was cancelled or stopped, and takes no more jobs", s.name())
-	case len(s.jobs) >= MaxSetJobs:
+	case len(s.jobs) >= book.mostSetJobs():
 		return refuse("%s has %d jobs, which is the limit: delete some of its earlier ones", s.name(), len(s.jobs))
 	}
 	return nil

@@ -126,7 +126,7 @@ func (book *jobBook) checkStopInSet(j *Job) error {
 	case !s.allows(j.record.Order.Group) && !s.allows(j.record.GroupOfSet):
 		return s.refuseOutsider(j)
 	}
-	return s.checkTakes(true)
+	return book.checkTakes(s, true)
 }
 
 // CheckNoneRestsOn refuses to cut a job whose whole result another job has read, since that one could then never be sealed.

@@ -30,24 +30,11 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 		l.takeFilesOf(submit)
 		l.outcome.Job = member.ID()
 		return nil
-	case !l.isFreeID(order.GetId()) || !isHash(order.SubmittedKernel):
-		return refuse("a job needs a new id, and the hash of its kernel as submitted")
-	case order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING:
-		return refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
+	case !l.isFreeID(order.GetId()):
+		return refuse("a job needs a new id")
 	}
-	j, err := l.newJobFor(order, l.settingsIn(order, submit.Settings))
+	j, err := l.checkedJob(order, submit.Settings)
 	if err != nil {
-		return Refusal(err.Error())
-	}
-	for _, hash := range j.blobsInUse() {
-		if l.blobs[hash] == nil {
-			return ErrFilesGone
-		}
-	}
-	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
-		return err
-	}
-	if err := l.checkKeptInputs(j); err != nil {
 		return err
 	}
 	if order.Extends != 0 {
@@ -65,6 +52,29 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	}
 	l.outcome.Job = j.ID()
 	return nil
+}
+
+// checkedJob returns the job that a placed order would make. It changes nothing.
+func (l *Ledger) checkedJob(order *schema.Order, settings *schema.Settings) (*Job, error) {
+	switch {
+	case !isHash(order.GetSubmittedKernel()):
+		return nil, refuse("a job needs the hash of its kernel as submitted")
+	case order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING:
+		return nil, refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
+	}
+	j, err := l.newJobFor(order, l.settingsIn(order, settings))
+	if err != nil {
+		return nil, Refusal(err.Error())
+	}
+	for _, hash := range j.blobsInUse() {
+		if l.blobs[hash] == nil {
+			return nil, ErrFilesGone
+		}
+	}
+	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
+		return nil, err
+	}
+	return j, l.checkKeptInputs(j)
 }
 
 func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job, error) {

@@ -83,7 +83,7 @@ func (book *jobBook) gatherByLabels(j *Job) {
 			s.record.Began = j.LogIndex()
 		}
 	}
-	if len(s.jobs) >= MaxSetJobs {
+	if len(s.jobs) >= book.mostSetJobs() {
 		return
 	}
 	if !s.allows(order.Group) {

@@ -33,7 +33,12 @@ type Need struct {
 	Working uint64
 	// Files says that what it writes beyond Rows is taken to be kept files, which are stored once and are in no root.
 	Files bool
+	// Variant says that the job is one of a sweep, and takes so little memory that an analyst may have many.
+	Variant bool
 }
+
+// variantBytes bounds the order of such a job.
+const variantBytes = 8 << 10
 
 // NeedOf goes by a job's contract, and by what its order declares of outputs whose size no contract shows.
 func NeedOf(c *contract.Contract, order *schema.Order) Need {
@@ -43,7 +48,10 @@ func NeedOf(c *contract.Contract, order *schema.Order) Need {
 	unpaired := uint64(reduce.KeptLevel(c, c.Shards))
 	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
 	files := uint64(min(order.FileBytes, float64(c.FileBytes())) * float64(c.Shards))
-	return Need{Result: result + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles()}
+	return Need{
+		Result: result + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles(),
+		Variant: order.Abreast && order.Set != 0 && order.SizeVT() <= variantBytes,
+	}
 }
 
 // copies returns how many bytes of result, and of working room, a byte beyond Rows takes.
@@ -57,7 +65,14 @@ func (n Need) copies() (kept, passing uint64) {
 // with returns the need once so many more bytes of rows are written.
 func (n Need) with(rows uint64) Need {
 	kept, passing := n.copies()
-	return Need{n.Result + kept*rows, n.Rows + rows, n.Working + passing*rows, n.Files}
+	return Need{n.Result + kept*rows, n.Rows + rows, n.Working + passing*rows, n.Files, n.Variant}
+}
+
+func (n Need) variants() int {
+	if n.Variant {
+		return 1
+	}
+	return 0
 }
 
 // RowBytesEach returns how many bytes of concat rows a shard wrote on average, by what its job's result takes.

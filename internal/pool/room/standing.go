@@ -76,13 +76,14 @@ func (s *Standing) beyondResults(booked uint64) uint64 {
 
 // A Request asks for room. One for an upload has no jobs, and its bytes as their Result.
 type Request struct {
-	Jobs int
+	Jobs, Variants int
 	Need
 }
 
 // Add makes the request one for a further job.
 func (r *Request) Add(n Need) {
 	r.Jobs, r.Result, r.Working = r.Jobs+1, r.Result+n.Result, max(r.Working, n.Working)
+	r.Variants += n.variants()
 }
 
 // A Shortage is why a request is refused: it Takes more than is Left of the [Disk] or the [Quota].

@@ -9,18 +9,18 @@ import (
 type Use struct {
 	// Booked is what their results may yet add to the bytes that are Stored.
 	Stored, Booked uint64
-	// Jobs counts those that are unfinished.
-	Jobs int
+	// Jobs counts those that are unfinished, and Variants those among them that are a [Need.Variant].
+	Jobs, Variants int
 }
 
 // Plus returns the sum of two uses.
 func (u Use) Plus(other Use) Use {
-	return Use{u.Stored + other.Stored, u.Booked + other.Booked, u.Jobs + other.Jobs}
+	return Use{u.Stored + other.Stored, u.Booked + other.Booked, u.Jobs + other.Jobs, u.Variants + other.Variants}
 }
 
 // Minus takes off a use that was added before.
 func (u Use) Minus(other Use) Use {
-	return Use{u.Stored - other.Stored, u.Booked - other.Booked, u.Jobs - other.Jobs}
+	return Use{u.Stored - other.Stored, u.Booked - other.Booked, u.Jobs - other.Jobs, u.Variants - other.Variants}
 }
 
 // A Charge is one job's part of the [Totals].
@@ -34,7 +34,7 @@ func (n Need) Unfinished(stored uint64) Charge {
 	// Rounding up by a sixteenth at most leaves few sizes for [Totals] to look through.
 	const digits = 5
 	dropped := uint64(1)<<max(bits.Len64(n.Working)-digits, 0) - 1
-	return Charge{Use{stored, less(n.Result, stored), 1}, n.Working | dropped}
+	return Charge{Use{stored, less(n.Result, stored), 1, n.variants()}, n.Working | dropped}
 }
 
 // Totals add up the charges of all jobs as they change, so that no question about room walks the jobs.

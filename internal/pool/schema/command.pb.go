@@ -117,6 +117,7 @@ type Command struct {
 	//	*Command_Stop
 	//	*Command_OpenSet
 	//	*Command_StopSet
+	//	*Command_SubmitVariants
 	//	*Command_Enrol
 	//	*Command_PutAccount
 	//	*Command_PutInvitation
@@ -490,6 +491,15 @@ func (x *Command) GetStopSet() *StopSet {
 	if x != nil {
 		if x, ok := x.Op.(*Command_StopSet); ok {
 			return x.StopSet
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSubmitVariants() *SubmitVariants {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SubmitVariants); ok {
+			return x.SubmitVariants
 		}
 	}
 	return nil
@@ -907,6 +917,10 @@ type Command_StopSet struct {
 	StopSet *StopSet `protobuf:"bytes,241,opt,name=stop_set,json=stopSet,proto3,oneof"`
 }
 
+type Command_SubmitVariants struct {
+	SubmitVariants *SubmitVariants `protobuf:"bytes,1100,opt,name=submit_variants,json=submitVariants,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	Enrol *Enrol `protobuf:"bytes,20,opt,name=enrol,proto3,oneof"`
 }
@@ -1112,6 +1126,8 @@ func (*Command_Stop) isCommand_Op() {}
 func (*Command_OpenSet) isCommand_Op() {}
 
 func (*Command_StopSet) isCommand_Op() {}
+
+func (*Command_SubmitVariants) isCommand_Op() {}
 
 func (*Command_Enrol) isCommand_Op() {}
 
@@ -2738,6 +2754,192 @@ func (x *OpenSet) GetJobs() []uint64 {
 	return nil
 }
 
+// Makes all the variants that a sweep lacks, or none.
+type SubmitVariants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   uint64                 `protobuf:"fixed64,1,opt,name=set,proto3" json:"set,omitempty"`
+	// Chosen at random by the leader. The new jobs' ids follow from it.
+	Seed uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Their orders have no id, key or place.
+	Forms []*Submit `protobuf:"bytes,3,rep,name=forms,proto3" json:"forms,omitempty"`
+	// In the order of their places, which count from 1.
+	Variants      []*Variant `protobuf:"bytes,4,rep,name=variants,proto3" json:"variants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitVariants) Reset() {
+	*x = SubmitVariants{}
+	mi := &file_command_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitVariants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitVariants) ProtoMessage() {}
+
+func (x *SubmitVariants) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitVariants.ProtoReflect.Descriptor instead.
+func (*SubmitVariants) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SubmitVariants) GetSet() uint64 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *SubmitVariants) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *SubmitVariants) GetForms() []*Submit {
+	if x != nil {
+		return x.Forms
+	}
+	return nil
+}
+
+func (x *SubmitVariants) GetVariants() []*Variant {
+	if x != nil {
+		return x.Variants
+	}
+	return nil
+}
+
+// One job of a sweep: a form, with some other arguments.
+type Variant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Form  uint32                 `protobuf:"varint,1,opt,name=form,proto3" json:"form,omitempty"`
+	Args  []*Argument            `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
+	// Each as NAME=VALUE.
+	Parameters    []string `protobuf:"bytes,3,rep,name=parameters,proto3" json:"parameters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Variant) Reset() {
+	*x = Variant{}
+	mi := &file_command_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Variant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Variant) ProtoMessage() {}
+
+func (x *Variant) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Variant.ProtoReflect.Descriptor instead.
+func (*Variant) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Variant) GetForm() uint32 {
+	if x != nil {
+		return x.Form
+	}
+	return 0
+}
+
+func (x *Variant) GetArgs() []*Argument {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Variant) GetParameters() []string {
+	if x != nil {
+		return x.Parameters
+	}
+	return nil
+}
+
+type Argument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Argument) Reset() {
+	*x = Argument{}
+	mi := &file_command_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Argument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Argument) ProtoMessage() {}
+
+func (x *Argument) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Argument.ProtoReflect.Descriptor instead.
+func (*Argument) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Argument) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Argument) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // Cuts a set's jobs to one length.
 type StopSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2754,7 +2956,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2968,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2981,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -2829,7 +3031,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3043,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3056,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -2924,7 +3126,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3138,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3151,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -2998,7 +3200,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3212,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3225,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3059,7 +3261,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3273,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3286,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3121,7 +3323,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3335,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3348,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3181,7 +3383,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3395,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3408,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3233,7 +3435,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3447,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3460,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3294,7 +3496,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3508,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3521,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3390,7 +3592,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3604,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3617,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3485,7 +3687,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3699,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3712,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3598,7 +3800,7 @@ type Upheld struct {
 
 func (x *Upheld) Reset() {
 	*x = Upheld{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3812,7 @@ func (x *Upheld) String() string {
 func (*Upheld) ProtoMessage() {}
 
 func (x *Upheld) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3825,7 @@ func (x *Upheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upheld.ProtoReflect.Descriptor instead.
 func (*Upheld) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Upheld) GetSpan() uint64 {
@@ -3668,7 +3870,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3882,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3895,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3741,7 +3943,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3955,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3968,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Erased) GetObjects() []*Object {
@@ -3788,7 +3990,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +4002,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +4015,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3851,7 +4053,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4065,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4078,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3912,7 +4114,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4126,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4139,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -3974,7 +4176,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4188,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4201,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4020,7 +4222,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xda\x16\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\x17\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4060,7 +4262,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06unpark\x18\xbc\x05 \x01(\x06H\x00R\x06unpark\x12+\n" +
 	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x126\n" +
 	"\bopen_set\x18\xf0\x01 \x01(\v2\x18.tidepool.schema.OpenSetH\x00R\aopenSet\x126\n" +
-	"\bstop_set\x18\xf1\x01 \x01(\v2\x18.tidepool.schema.StopSetH\x00R\astopSet\x12.\n" +
+	"\bstop_set\x18\xf1\x01 \x01(\v2\x18.tidepool.schema.StopSetH\x00R\astopSet\x12K\n" +
+	"\x0fsubmit_variants\x18\xcc\b \x01(\v2\x1f.tidepool.schema.SubmitVariantsH\x00R\x0esubmitVariants\x12.\n" +
 	"\x05enrol\x18\x14 \x01(\v2\x16.tidepool.schema.EnrolH\x00R\x05enrol\x12;\n" +
 	"\vput_account\x18\x15 \x01(\v2\x18.tidepool.schema.AccountH\x00R\n" +
 	"putAccount\x12D\n" +
@@ -4219,7 +4422,21 @@ const file_command_proto_rawDesc = "" +
 	"\x06afresh\x18\xf0\x01 \x01(\bR\x06afresh\"E\n" +
 	"\aOpenSet\x12&\n" +
 	"\x03set\x18\x01 \x01(\v2\x14.tidepool.schema.SetR\x03set\x12\x12\n" +
-	"\x04jobs\x18\x02 \x03(\x06R\x04jobs\"r\n" +
+	"\x04jobs\x18\x02 \x03(\x06R\x04jobs\"\x9b\x01\n" +
+	"\x0eSubmitVariants\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\x06R\x03set\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
+	"\x05forms\x18\x03 \x03(\v2\x17.tidepool.schema.SubmitR\x05forms\x124\n" +
+	"\bvariants\x18\x04 \x03(\v2\x18.tidepool.schema.VariantR\bvariants\"l\n" +
+	"\aVariant\x12\x12\n" +
+	"\x04form\x18\x01 \x01(\rR\x04form\x12-\n" +
+	"\x04args\x18\x02 \x03(\v2\x19.tidepool.schema.ArgumentR\x04args\x12\x1e\n" +
+	"\n" +
+	"parameters\x18\x03 \x03(\tR\n" +
+	"parameters\"4\n" +
+	"\bArgument\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"r\n" +
 	"\aStopSet\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\x06R\x03set\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x16\n" +
@@ -4333,145 +4550,152 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_command_proto_goTypes = []any{
-	(Runs)(0),             // 0: tidepool.schema.Runs
-	(*Command)(nil),       // 1: tidepool.schema.Command
-	(*Origin)(nil),        // 2: tidepool.schema.Origin
-	(*DeleteRuns)(nil),    // 3: tidepool.schema.DeleteRuns
-	(*Searched)(nil),      // 4: tidepool.schema.Searched
-	(*Votes)(nil),         // 5: tidepool.schema.Votes
-	(*Absence)(nil),       // 6: tidepool.schema.Absence
-	(*Vote)(nil),          // 7: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 8: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 9: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 10: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 11: tidepool.schema.Tail
-	(*Part)(nil),          // 12: tidepool.schema.Part
-	(*Folds)(nil),         // 13: tidepool.schema.Folds
-	(*Fold)(nil),          // 14: tidepool.schema.Fold
-	(*Witness)(nil),       // 15: tidepool.schema.Witness
-	(*Merges)(nil),        // 16: tidepool.schema.Merges
-	(*Merge)(nil),         // 17: tidepool.schema.Merge
-	(*Lose)(nil),          // 18: tidepool.schema.Lose
-	(*Finish)(nil),        // 19: tidepool.schema.Finish
-	(*Fail)(nil),          // 20: tidepool.schema.Fail
-	(*Chunk)(nil),         // 21: tidepool.schema.Chunk
-	(*Submit)(nil),        // 22: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 23: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 24: tidepool.schema.StopSet
-	(*Configure)(nil),     // 25: tidepool.schema.Configure
-	(*Stop)(nil),          // 26: tidepool.schema.Stop
-	(*Enrol)(nil),         // 27: tidepool.schema.Enrol
-	(*Ban)(nil),           // 28: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 29: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 30: tidepool.schema.Leave
-	(*Vouch)(nil),         // 31: tidepool.schema.Vouch
-	(*Close)(nil),         // 32: tidepool.schema.Close
-	(*Recall)(nil),        // 33: tidepool.schema.Recall
-	(*Checked)(nil),       // 34: tidepool.schema.Checked
-	(*Upheld)(nil),        // 35: tidepool.schema.Upheld
-	(*Dissent)(nil),       // 36: tidepool.schema.Dissent
-	(*Erased)(nil),        // 37: tidepool.schema.Erased
-	(*Found)(nil),         // 38: tidepool.schema.Found
-	(*Trim)(nil),          // 39: tidepool.schema.Trim
-	(*Rescue)(nil),        // 40: tidepool.schema.Rescue
-	(*Fork)(nil),          // 41: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 42: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 43: tidepool.schema.Blob
-	(*Pack)(nil),          // 44: tidepool.schema.Pack
-	(*Account)(nil),       // 45: tidepool.schema.Account
-	(*Invitation)(nil),    // 46: tidepool.schema.Invitation
-	(*Carried)(nil),       // 47: tidepool.schema.Carried
-	(*Failure)(nil),       // 48: tidepool.schema.Failure
-	(*Object)(nil),        // 49: tidepool.schema.Object
-	(*Subtree)(nil),       // 50: tidepool.schema.Subtree
-	(*Result)(nil),        // 51: tidepool.schema.Result
-	(*Order)(nil),         // 52: tidepool.schema.Order
-	(*Settings)(nil),      // 53: tidepool.schema.Settings
-	(*Set)(nil),           // 54: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 55: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 56: tidepool.schema.CheckKind
+	(Runs)(0),              // 0: tidepool.schema.Runs
+	(*Command)(nil),        // 1: tidepool.schema.Command
+	(*Origin)(nil),         // 2: tidepool.schema.Origin
+	(*DeleteRuns)(nil),     // 3: tidepool.schema.DeleteRuns
+	(*Searched)(nil),       // 4: tidepool.schema.Searched
+	(*Votes)(nil),          // 5: tidepool.schema.Votes
+	(*Absence)(nil),        // 6: tidepool.schema.Absence
+	(*Vote)(nil),           // 7: tidepool.schema.Vote
+	(*AddBatch)(nil),       // 8: tidepool.schema.AddBatch
+	(*AddCrate)(nil),       // 9: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),     // 10: tidepool.schema.LoseCrates
+	(*Tail)(nil),           // 11: tidepool.schema.Tail
+	(*Part)(nil),           // 12: tidepool.schema.Part
+	(*Folds)(nil),          // 13: tidepool.schema.Folds
+	(*Fold)(nil),           // 14: tidepool.schema.Fold
+	(*Witness)(nil),        // 15: tidepool.schema.Witness
+	(*Merges)(nil),         // 16: tidepool.schema.Merges
+	(*Merge)(nil),          // 17: tidepool.schema.Merge
+	(*Lose)(nil),           // 18: tidepool.schema.Lose
+	(*Finish)(nil),         // 19: tidepool.schema.Finish
+	(*Fail)(nil),           // 20: tidepool.schema.Fail
+	(*Chunk)(nil),          // 21: tidepool.schema.Chunk
+	(*Submit)(nil),         // 22: tidepool.schema.Submit
+	(*OpenSet)(nil),        // 23: tidepool.schema.OpenSet
+	(*SubmitVariants)(nil), // 24: tidepool.schema.SubmitVariants
+	(*Variant)(nil),        // 25: tidepool.schema.Variant
+	(*Argument)(nil),       // 26: tidepool.schema.Argument
+	(*StopSet)(nil),        // 27: tidepool.schema.StopSet
+	(*Configure)(nil),      // 28: tidepool.schema.Configure
+	(*Stop)(nil),           // 29: tidepool.schema.Stop
+	(*Enrol)(nil),          // 30: tidepool.schema.Enrol
+	(*Ban)(nil),            // 31: tidepool.schema.Ban
+	(*KeyBan)(nil),         // 32: tidepool.schema.KeyBan
+	(*Leave)(nil),          // 33: tidepool.schema.Leave
+	(*Vouch)(nil),          // 34: tidepool.schema.Vouch
+	(*Close)(nil),          // 35: tidepool.schema.Close
+	(*Recall)(nil),         // 36: tidepool.schema.Recall
+	(*Checked)(nil),        // 37: tidepool.schema.Checked
+	(*Upheld)(nil),         // 38: tidepool.schema.Upheld
+	(*Dissent)(nil),        // 39: tidepool.schema.Dissent
+	(*Erased)(nil),         // 40: tidepool.schema.Erased
+	(*Found)(nil),          // 41: tidepool.schema.Found
+	(*Trim)(nil),           // 42: tidepool.schema.Trim
+	(*Rescue)(nil),         // 43: tidepool.schema.Rescue
+	(*Fork)(nil),           // 44: tidepool.schema.Fork
+	(*KeeperFault)(nil),    // 45: tidepool.schema.KeeperFault
+	(*Blob)(nil),           // 46: tidepool.schema.Blob
+	(*Pack)(nil),           // 47: tidepool.schema.Pack
+	(*Account)(nil),        // 48: tidepool.schema.Account
+	(*Invitation)(nil),     // 49: tidepool.schema.Invitation
+	(*Carried)(nil),        // 50: tidepool.schema.Carried
+	(*Failure)(nil),        // 51: tidepool.schema.Failure
+	(*Object)(nil),         // 52: tidepool.schema.Object
+	(*Subtree)(nil),        // 53: tidepool.schema.Subtree
+	(*Result)(nil),         // 54: tidepool.schema.Result
+	(*Order)(nil),          // 55: tidepool.schema.Order
+	(*Settings)(nil),       // 56: tidepool.schema.Settings
+	(*Set)(nil),            // 57: tidepool.schema.Set
+	(*ArchivedVotes)(nil),  // 58: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),         // 59: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	2,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	41, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	44, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	5,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
 	12, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
 	13, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
 	19, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	20, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	32, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	35, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	16, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	18, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	42, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	45, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	8,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	9,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
 	10, // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
 	4,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
 	21, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	43, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	44, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	39, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	40, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	46, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	47, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	42, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	43, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
 	22, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	25, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	28, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	3,  // 22: tidepool.schema.Command.delete_runs:type_name -> tidepool.schema.DeleteRuns
-	26, // 23: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	29, // 23: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
 	23, // 24: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	24, // 25: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	27, // 26: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	45, // 27: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	46, // 28: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	28, // 29: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	29, // 30: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	31, // 31: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	30, // 32: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	38, // 33: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	33, // 34: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	34, // 35: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	37, // 36: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
-	47, // 37: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	45, // 38: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
-	0,  // 39: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
-	7,  // 40: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	6,  // 41: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	48, // 42: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	11, // 43: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	49, // 44: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	49, // 45: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	49, // 46: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	50, // 47: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	14, // 48: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	11, // 49: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	15, // 50: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	17, // 51: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	50, // 52: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	15, // 53: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	50, // 54: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	51, // 55: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	11, // 56: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	15, // 57: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	48, // 58: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	52, // 59: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	53, // 60: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	54, // 61: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	26, // 62: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	53, // 63: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	55, // 64: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	56, // 65: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	36, // 66: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	35, // 67: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	7,  // 68: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	49, // 69: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
-	45, // 70: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	44, // 71: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	44, // 72: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	27, // 25: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	24, // 26: tidepool.schema.Command.submit_variants:type_name -> tidepool.schema.SubmitVariants
+	30, // 27: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	48, // 28: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	49, // 29: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	31, // 30: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	32, // 31: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	34, // 32: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	33, // 33: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	41, // 34: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	36, // 35: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	37, // 36: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	40, // 37: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
+	50, // 38: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	48, // 39: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	0,  // 40: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
+	7,  // 41: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	6,  // 42: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	51, // 43: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	11, // 44: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	52, // 45: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	52, // 46: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	52, // 47: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	53, // 48: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	14, // 49: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	11, // 50: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	15, // 51: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	17, // 52: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	53, // 53: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	15, // 54: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	53, // 55: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	54, // 56: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	11, // 57: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	15, // 58: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	51, // 59: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	55, // 60: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	56, // 61: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	57, // 62: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	22, // 63: tidepool.schema.SubmitVariants.forms:type_name -> tidepool.schema.Submit
+	25, // 64: tidepool.schema.SubmitVariants.variants:type_name -> tidepool.schema.Variant
+	26, // 65: tidepool.schema.Variant.args:type_name -> tidepool.schema.Argument
+	29, // 66: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	56, // 67: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	58, // 68: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	59, // 69: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	39, // 70: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	38, // 71: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	7,  // 72: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	52, // 73: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
+	48, // 74: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	47, // 75: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	47, // 76: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4511,6 +4735,7 @@ func file_command_proto_init() {
 		(*Command_Stop)(nil),
 		(*Command_OpenSet)(nil),
 		(*Command_StopSet)(nil),
+		(*Command_SubmitVariants)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_PutAccount)(nil),
 		(*Command_PutInvitation)(nil),
@@ -4550,7 +4775,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

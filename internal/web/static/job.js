@@ -6,6 +6,9 @@ import { card, chart, count, element, foreign, link, table, tile, when } from ".
 import { jobCount, jobTable, lastList, noun, outlook, percentDone, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
 import { keptCard } from "./kept.js";
 
+// The page asks every two seconds, so it lists only so many of a set's jobs.
+const listedJobs = 500;
+
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
 /** @typedef {{provisional_shards?: number, missing?: string, outputs: Preview[]}} Previews */
@@ -110,7 +113,7 @@ function facts(job) {
  */
 export async function jobView(id, analyst) {
   /** @type {Job} */
-  const job = await call(`/jobs/${encodeURIComponent(id)}`);
+  const job = await call(`/jobs/${encodeURIComponent(id)}?jobs=${listedJobs}`);
   const previews = await previewsOf(job);
   const path = `${prefix()}/jobs/${job.job}`;
   const report = job.earlier_report ? "an earlier run's report" : "the report";
@@ -133,7 +136,7 @@ export async function jobView(id, analyst) {
     element("div.stack", job.analyst === analyst && controls(job)),
     card("Record", facts(job)),
     element("div.stack",
-      job.members?.jobs && card("Its jobs", jobTable(job.members.jobs, analyst)),
+      job.members?.jobs && card(job.members.jobs.length < job.members.count ? `Its first ${count(listedJobs)} jobs` : "Its jobs", jobTable(job.members.jobs, analyst)),
       job.members?.earlier && card("Earlier jobs that are unfinished", jobTable(job.members.earlier, analyst)),
       job.log && card(`The end of ${job.members ? "the failing shard" : `shard ${job.failed_shard}`}'s log`, element("div.log", element("pre", job.log))),
       ...previews.outputs.map((output) =>
