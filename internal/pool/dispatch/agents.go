@@ -35,14 +35,14 @@ type agent struct {
 	loadingSince float64
 
 	// timedSpeed is what its last answers have shown. It is expected to have that, unless it is in doubt.
-	timedSpeed     float64
-	visitedAt      float64
-	lastProbation  ledger.BlockRef
-	restUntil      float64
-	relapses       int // on probation
-	wantsFill      bool
-	isHungry       bool
-	isListedAsGone bool
+	timedSpeed                       float64
+	visitedAt                        float64
+	lastProbation                    ledger.BlockRef
+	restUntil                        float64
+	relapses                         int // on probation
+	wantsFill                        bool
+	isHungry                         bool
+	isListedAsGone, isListedAsAbsent bool
 	// offers counts the times that it has connected or changed its capacity, the last at offeredAt.
 	offers    int
 	offeredAt float64
@@ -124,6 +124,7 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	a.stoppedAt = d.now
 	d.referee.Disconnect(&a.Machine)
 	d.noteDeparture(a)
+	d.noteAbsent(a)
 }
 
 // dismiss gives all of an agent's leases to others.

@@ -10,6 +10,8 @@ const (
 	// An agent is forgotten once it has been away for forgetAfter seconds. If it comes back, it is met as a new leader would meet it.
 	forgetAfter      = 3600
 	forgottenPerTick = 1024
+	// An absent agent with leases is looked at every checkOfAbsent seconds, and so at most absentPerSecond are.
+	checkOfAbsent, absentPerSecond = 1, 20_000
 )
 
 // A departure is one end of a connection. They are listed in the order of their times.
@@ -22,6 +24,26 @@ type departure struct {
 func (d *Dispatcher) noteDeparture(a *agent) {
 	if !a.isListedAsGone {
 		a.isListedAsGone, d.departures = true, append(d.departures, departure{a, d.now})
+	}
+}
+
+// visitAbsent is for the agents that have gone, and that no straggler check has come to in time. Those checks give way to
+// votes, so on a busy leader their round can take minutes. That suits a copy of a slow run, but not work that nobody is doing.
+func (d *Dispatcher) visitAbsent() {
+	for most := absentPerSecond * d.pace.stride; most > 0 && len(d.absent) > 0 && d.now >= d.absent[0].at+checkOfAbsent; most-- {
+		a := d.absent[0].agent
+		d.absent[0], d.absent, a.isListedAsAbsent = departure{}, d.absent[1:], false
+		isNeglected := func(l *lease) bool { return !l.late && d.now-a.visitedAt > 2*d.checkPeriod(l.task.work) }
+		if !a.Connected() && (slices.ContainsFunc(a.held, isNeglected) || slices.ContainsFunc(a.owed, isNeglected)) {
+			d.visit(a)
+		}
+		d.noteAbsent(a)
+	}
+}
+
+func (d *Dispatcher) noteAbsent(a *agent) {
+	if !a.isListedAsAbsent && !a.Connected() && len(a.held)+len(a.owed) > 0 {
+		a.isListedAsAbsent, d.absent = true, append(d.absent, departure{a, d.now})
 	}
 }
 

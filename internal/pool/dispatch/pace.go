@@ -42,9 +42,8 @@ type pace struct {
 	stride float64
 	// steps counts the leases that have been looked at. The straggler check that is under way stops at stepLimit.
 	steps, stepLimit float64
-	// yields says that the last tick had no time for straggler checks. All ticks have had some for checkedFor seconds.
-	yields     bool
-	checkedFor float64
+	// yields says that the last tick had no time for straggler checks.
+	yields bool
 	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways,
 	// so a lease that is sent sooner ends no sooner.
 	overloaded bool
@@ -74,9 +73,6 @@ func (p *pace) pass(seconds, shardTime float64) {
 	kept := math.Exp(-seconds / paceWindow)
 	p.elapsed, p.onChecks, p.onAllElse = (p.elapsed+seconds)*kept, p.onChecks*kept, p.onAllElse*kept
 	p.yields = p.onChecks > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
-	if p.checkedFor += seconds; p.yields {
-		p.checkedFor = 0
-	}
 	p.overloaded = p.onAllElse > fullShare*p.elapsed
 	p.answers *= kept
 	p.resize(seconds, shardTime)

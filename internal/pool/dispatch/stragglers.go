@@ -112,7 +112,7 @@ func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases bool, err error
 			slowest = max(slowest, d.finishOn(other, t, d.workToPlace(t)))
 		}
 		limit := w.outlook.longest + 2*d.checkPeriod(w) + t.retryPeriod(d.workToPlace(t)) + slowest/overdueFactor
-		if gone := d.now - a.stoppedAt; min(gone, d.pace.checkedFor) > limit {
+		if gone := d.now - a.stoppedAt; gone > limit+checkOfAbsent {
 			return true, fmt.Errorf("%v of job %d waits for worker %d, which has been gone for %.0f s", t.span, w.id, id, gone)
 		}
 	}
