@@ -21,9 +21,9 @@ type agent struct {
 	// lies is the share of its answers that are wrong.
 	lies float64
 	// A sleeper is honest but on screening jobs with large values, whose wrong blocks are then merged.
-	sleeper      bool
-	stalledUntil time.Duration
-	off          int
+	sleeper                 bool
+	stalledUntil, slowUntil time.Duration
+	off                     int
 
 	session *session
 	inbox   pipe
@@ -193,7 +193,7 @@ func (a *agent) work() {
 	a.running = true
 	block := a.leases[0].Block
 	span := reduce.Block{Start: block.Start, Level: uint8(block.Level)}
-	a.after(time.Duration(span.Size())*(a.f.shardTime/2+a.f.s.upTo(a.f.shardTime)), func() {
+	a.after(time.Duration(span.Size())*a.shardTime(), func() {
 		a.running = false
 		if len(a.leases) > 0 && a.leases[0].Block.Key() == block.Key() {
 			a.finish(a.leases[0], span)

@@ -41,6 +41,7 @@ type link struct {
 	up, down pipe
 	said     *wire.Leadership
 	closed   bool
+	freeAt   time.Duration // under a load
 }
 
 // A pipe delivers in order, each after its delay or later.
@@ -143,7 +144,7 @@ func (g *gateway) chooseLeader() {
 func (g *gateway) send(frame *wire.FromGateway) {
 	if l := g.leader; l != nil {
 		frame.Term = g.term
-		l.up.send(l.p.after, g.f.s.delay(), func() { l.p.core().Receive(l.far, frame) })
+		l.up.send(l.p.after, g.f.s.delay()+g.f.load.queueTime(l), func() { l.p.core().Receive(l.far, frame) })
 	}
 }
 

@@ -33,6 +33,7 @@ type fullPool struct {
 	busy     float64
 	slots    uint32
 	batching coordinator.Batching
+	load     load
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
@@ -47,6 +48,7 @@ func newFullPool(s *sim) *fullPool {
 	for range 1 + s.rand.IntN(2) {
 		f.gateways = append(f.gateways, newGateway(f))
 	}
+	f.load.f = f
 	// Three honest owners make a quorum, and each dissent takes one more.
 	const fewestAgents = 6
 	for number := range fewestAgents + s.rand.IntN(4) {

@@ -62,6 +62,8 @@ type Options struct {
 	LogOnly bool
 	// NoFiles has no job keep files, and changes no other draw.
 	NoFiles bool
+	// NoLoad makes no part slow or overloaded, and changes no other draw.
+	NoLoad bool
 	// Trace gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -110,8 +112,11 @@ func newSim(seed uint64, options Options) *sim {
 	}
 	if options.LogOnly {
 		s.work = newCounting(s)
-	} else {
-		s.work = newFullPool(s)
+		return s
+	}
+	f := newFullPool(s)
+	if s.work = f; !options.NoLoad {
+		f.load.start(seed)
 	}
 	return s
 }

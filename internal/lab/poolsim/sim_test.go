@@ -28,6 +28,9 @@ func sweep(t *testing.T, options Options) {
 	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
 		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files"}
+	for _, kind := range loads {
+		wanted = append(wanted, kind.name)
+	}
 	if options.LogOnly {
 		wanted = nil
 	}
@@ -204,7 +207,7 @@ func TestFoundingSurvivesEmptiedDisks(t *testing.T) {
 
 // In this seed, two of three members each lost their log's copy of the checkpoint, and then their store.
 func TestTwiceDamagedDisksNeedNoRestore(t *testing.T) {
-	if violation := Run(437, Options{NoFiles: true}).Violation; violation != nil {
+	if violation := Run(437, Options{NoFiles: true, NoLoad: true}).Violation; violation != nil {
 		t.Error(violation.What)
 	}
 }
