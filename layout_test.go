@@ -28,6 +28,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		"sheet":                append([]string{"client", "kernel/bins"}, deciding...),
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool/quorum": {},
+		"internal/pool/share":  {},
 		"internal/pool/room":   {"contract", "reduce", "internal/pool/schema"},
 		"internal/pool/draw":   {"reduce"},
 		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum", "internal/pool/draw", "internal/pool/room"},

@@ -111,7 +111,7 @@ func (d *Dispatcher) mustAwaitScouts(a *agent, w *work) bool {
 	case d.hintedRuns(w) > 0:
 		return a.isFilledBy(w)
 	}
-	return float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
+	return float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.Fraction())
 }
 
 func (w *work) valuesGrow() bool {

@@ -128,7 +128,7 @@ func (d *Dispatcher) recruit(w *work) {
 		c.entitled, c.frontier = min(2*c.entitled+1/max(fleet, 1), 1), min(2*c.frontier+minCrew/max(fleet, 1), 1) // it may lack an owner or a class
 	}
 	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || w.roster.Size() == 0 {
-		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, d.worthLoading(w)/fleet), minCrew/fleet)
+		c.entitled = max(c.entitled, min(crewFactor*w.analyst.Fraction(), d.worthLoading(w)/fleet), minCrew/fleet)
 		d.enrolCrew(w)
 		// A crew that its offices have filled starts with few other downloads, which would only slow the caches.
 		room := max(c.window-float64(len(c.downloading)), minCrew-float64(w.roster.Size()))

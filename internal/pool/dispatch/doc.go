@@ -12,7 +12,7 @@
 // # The life of a block
 //
 //  1. An agent has room, and is owed nothing (fill.go, feed.go). The analyst who has been served
-//     least gets it (share.go), and a block is cut to suit it (blocksize.go, hint.go, uncut.go).
+//     least gets it (package share), and a block is cut to suit it (blocksize.go, hint.go, uncut.go).
 //  2. The agent answers (answer.go). Its time tells the job's cost, and its own speed (timing.go, costs.go).
 //  3. The ledger counts the vote, and says what the block still lacks (task.go).
 //  4. Confirmers are drawn, and the first that would be in time is owed the block (supply.go).

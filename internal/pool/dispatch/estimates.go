@@ -49,7 +49,6 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 	}
 	within("the number of agents to feed", 0, d.toFeed)
 	within("the last cost", 1/mostEstimate, d.lastCost)
-	within("the fair share's clock", 0, d.servedUpTo)
 	within("the fault searches' funds", -mostEstimate, d.searchFunds)
 	within("the fleet's capacity", 0, d.everyone.census.capacity)
 	within("the median speed", 1/mostEstimate, d.everyone.census.medianSpeed)
@@ -62,7 +61,7 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 		within("a value's size", 0, w.costs.valueBytes.value)
 		within("a job's horizon", 0, min(w.outlook.horizon, mostEstimate))
 		within("a job's deadline", 0, w.outlook.deadline)
-		within("what an analyst was served", -mostEstimate, w.analyst.served)
+		within("what an analyst was served", -mostEstimate, w.analyst.Served())
 	}
 	return errors.Join(err, d.ledger.CheckEstimates())
 }

@@ -1,9 +1,6 @@
 package dispatch
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // leasesPerCall keeps a new job or a fault search on a large fleet from holding up all else.
 const leasesPerCall = 2048
@@ -44,7 +41,7 @@ func (d *Dispatcher) notePaceOfOffers(w *work) {
 }
 
 func (d *Dispatcher) feedInTurn(elapsed float64) {
-	d.anyUncut = d.total.behind > 0 || slices.ContainsFunc(d.analysts, (*analyst).hasFreshWork)
+	d.anyUncut = d.total.behind > 0 || d.anyHasFreshWork()
 	if d.anyUncut {
 		d.toFeed += float64(len(d.hungry)) * elapsed / max(d.period, retryInterval)
 	}

@@ -1,7 +1,5 @@
 package dispatch
 
-import "slices"
-
 // A Load is how far a dispatcher's agents and its own time are used.
 type Load struct {
 	// HasJobs says that some job is running, and HasWorkLeft that one has blocks which no agent has been given.
@@ -22,7 +20,7 @@ func (d *Dispatcher) Load() Load {
 	census, p := &d.everyone.census, &d.pace
 	return Load{
 		HasJobs:     d.total.running > 0,
-		HasWorkLeft: d.total.behind > 0 || slices.ContainsFunc(d.analysts, (*analyst).hasFreshWork),
+		HasWorkLeft: d.total.behind > 0 || d.anyHasFreshWork(),
 		Slots:       census.slots, BusyShare: 1 - census.idleShare,
 		LeaderShare:  min((p.onChecks+p.onAllElse)/max(p.elapsed, latency), 1),
 		ShortOfVotes: p.overloaded || p.doublings > mostDoublings/4.0,

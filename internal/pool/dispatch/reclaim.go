@@ -45,7 +45,7 @@ type slotCount struct {
 func (d *Dispatcher) reclaim() {
 	c := &d.slotCount
 	if c.slots == nil {
-		if d.now < c.dueAt || len(d.analysts) < 2 {
+		if d.now < c.dueAt || len(d.shares.All()) < 2 {
 			return
 		}
 		*c = slotCount{unmet: d.everyone.Size(), followsAnother: d.now < c.dueAt+d.tuning.spedUp(reclaimInterval), slots: map[*analyst]int{}}
@@ -77,11 +77,12 @@ func (d *Dispatcher) countSlots(a *agent) {
 // takeSlots acts on a count that has ended.
 func (d *Dispatcher) takeSlots() {
 	c, budget := &d.slotCount, leasesPerCall
-	for _, a := range d.analysts {
-		a.slots = c.slots[a]
+	for _, a := range d.shares.All() {
+		a.Party.slots = c.slots[a.Party]
 	}
 	youngestFirst := func(a, b *lease) int { return cmp.Compare(b.startedAt, a.startedAt) }
-	for _, short := range slices.Clone(d.analysts) {
+	for _, next := range slices.Clone(d.shares.All()) {
+		short := next.Party
 		if !c.followsAnother || d.surplus(short) >= 0 || short.shortSince == 0 {
 			short.shortSince = d.now
 		}
@@ -102,7 +103,7 @@ func (d *Dispatcher) takeSlots() {
 
 // surplus returns how many more slots the analyst has than their share.
 func (d *Dispatcher) surplus(a *analyst) float64 {
-	return float64(a.slots) - a.fraction*float64(d.everyone.census.slots)
+	return float64(a.slots) - a.Fraction()*float64(d.everyone.census.slots)
 }
 
 // takeSlot ends a long lease, if an analyst who is short has a use for its slot.

@@ -33,12 +33,12 @@ func (d *Dispatcher) fundReopening(works []*work, elapsed float64) {
 	fund(&r.credit, recheckShare+census.idleShare, elapsed)
 	r.open = d.total.rechecks
 	for _, w := range works {
-		share := min(w.analyst.fraction, mostOfOneJob)
+		share := min(w.analyst.Fraction(), mostOfOneJob)
 		if w.job.Sealed() {
 			share = 0
 		}
 		if w.lender != nil && !w.lender.retired {
-			share = w.lender.analyst.fraction
+			share = w.lender.analyst.Fraction()
 		}
 		fund(&w.backlog.credit, share, max(elapsed, d.now-w.tendedAt))
 	}
@@ -60,8 +60,8 @@ func (d *Dispatcher) hasRoomToReopen(w *work) bool {
 }
 
 func (d *Dispatcher) othersHaveFreshWork(w *work) bool {
-	return slices.ContainsFunc(d.analysts, func(a *analyst) bool {
-		return slices.ContainsFunc(a.inTurn, func(other *work) bool { return other != w && other.hasFreshWork() })
+	return slices.ContainsFunc(d.shares.All(), func(a *account) bool {
+		return slices.ContainsFunc(a.Party.inTurn, func(other *work) bool { return other != w && other.hasFreshWork() })
 	})
 }
 

@@ -5,21 +5,17 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/share"
 )
 
-// An analyst is a party to the fair share. Fresh work goes to whoever has been
-// served least for their share.
+type account = share.Account[*analyst]
+
+// An analyst is a party to the fair share.
 type analyst struct {
+	account
 	name string
 	// work has all of its jobs that have one, and inTurn those that fresh blocks are cut from, by rank.
 	work, inTurn []*work
-	// served is the work leased for it, each block's divided by its fraction when that block was cut.
-	// So what it began on an idle pool is not held against it once others have come.
-	served  float64
-	share   float64
-	lastCut float64
-	// fraction is the part of the fleet that it can count on.
-	fraction float64
 	// slots is how many its leases had when they were last counted. It has had less than its fraction since shortSince.
 	slots      int
 	shortSince float64
@@ -27,12 +23,11 @@ type analyst struct {
 }
 
 type fairShare struct {
-	analysts []*analyst // those with work, least served first
+	shares   share.Table[*analyst] // of those with work
 	accounts map[string]*analyst
-	// How far the analysts who get fresh work have been served, and the cost of a shard of the
-	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
-	servedUpTo, lastCost float64
-	slotCount            slotCount
+	// lastCost is that of a shard of the last fresh work. A shard of unknown cost is charged as much, until it has run for longer.
+	lastCost  float64
+	slotCount slotCount
 }
 
 // An analyst who has had no work may be served burstShare of a shard on every
@@ -54,7 +49,7 @@ func (l *lease) charge(seconds float64) {
 	if l.extra {
 		return
 	}
-	l.task.work.analyst.served += (seconds - l.charged) / l.task.fraction
+	l.task.work.analyst.Charge(seconds-l.charged, l.task.fraction)
 	l.charged = seconds
 }
 
@@ -62,11 +57,12 @@ func (d *Dispatcher) enlist(w *work) {
 	name := w.job.Order().Analyst
 	a := d.accounts[name]
 	if a == nil {
-		a = &analyst{name: name, share: ledger.ShareOf(d.ledger.Account(name))}
-		d.accounts[name] = a
+		a = &analyst{name: name}
+		a.Party, d.accounts[name] = a, a
 	}
 	if len(a.work) == 0 {
-		d.analysts, a.shortSince = append(d.analysts, a), 0
+		d.shares.Join(&a.account)
+		a.shortSince = 0
 	}
 	w.analyst, a.work = a, append(a.work, w)
 }
@@ -75,53 +71,18 @@ func (d *Dispatcher) discharge(w *work) {
 	a := w.analyst
 	a.work = slices.DeleteFunc(a.work, func(other *work) bool { return other == w })
 	if len(a.work) == 0 {
-		d.analysts = slices.DeleteFunc(d.analysts, func(other *analyst) bool { return other == a })
+		d.shares.Leave(&a.account)
 	}
 }
 
 func (a *analyst) hasFreshWork() bool { return slices.ContainsFunc(a.inTurn, (*work).hasFreshWork) }
 
-// sortAnalysts is an insertion sort, since at most a few have moved since the last.
-func (d *Dispatcher) sortAnalysts() {
-	for i := 1; i < len(d.analysts); i++ {
-		for k := i; k > 0 && d.analysts[k].served < d.analysts[k-1].served; k-- {
-			d.analysts[k], d.analysts[k-1] = d.analysts[k-1], d.analysts[k]
-		}
-	}
+func (f *fairShare) anyHasFreshWork() bool {
+	return slices.ContainsFunc(f.shares.All(), func(a *account) bool { return a.Party.hasFreshWork() })
 }
 
-// weighAnalysts works out each one's fraction, against those that compete for fresh work.
 func (d *Dispatcher) weighAnalysts() {
-	d.advanceClock()
-	total, burst := 0.0, burstShare*d.everyone.census.capacity*d.lastCost
-	for _, a := range d.analysts {
-		a.share = ledger.ShareOf(d.ledger.Account(a.name))
-		if a.hasFreshWork() {
-			total += a.share
-		}
-	}
-	for _, a := range d.analysts {
-		if a.hasFreshWork() {
-			a.fraction = a.share / total
-		} else {
-			a.fraction = a.share / (total + a.share)
-		}
-		a.served = max(a.served, d.servedUpTo-burst/a.fraction) // time without work earns no more than one burst
-	}
-}
-
-// advanceClock moves servedUpTo to the middle of those who have lately had fresh
-// work. Neither one whom few agents can serve, nor one who is in debt, can drag it along.
-func (d *Dispatcher) advanceClock() {
 	const lately = 8 // shards' times
-	d.sortAnalysts()
-	var served []float64
-	for _, a := range d.analysts {
-		if a.lastCut > 0 && a.hasFreshWork() && d.now-a.lastCut < max(lately*d.lastCost, retryInterval) {
-			served = append(served, a.served)
-		}
-	}
-	if len(served) > 0 {
-		d.servedUpTo = max(d.servedUpTo, served[(len(served)-1)/2])
-	}
+	terms := share.Terms{Lately: d.now - max(lately*d.lastCost, retryInterval), Burst: burstShare * d.everyone.census.capacity * d.lastCost}
+	d.shares.Weigh(terms, func(a *analyst) (float64, bool) { return ledger.ShareOf(d.ledger.Account(a.name)), a.hasFreshWork() })
 }

@@ -31,5 +31,5 @@ func (d *Dispatcher) Slots(job uint64) int {
 }
 
 func (w *work) slots() int {
-	return whole(float64(w.roster.census.slots)*w.analyst.fraction, w.roster.census.slots)
+	return whole(float64(w.roster.census.slots)*w.analyst.Fraction(), w.roster.census.slots)
 }
