@@ -53,3 +53,20 @@ The kit compiles for `wasm64`, and then lowers the module: every value keeps its
 SWMM's report and binary results were still the native build's. Pointers take twice the memory. On three cores the libraries take about 1 minute to build for C, 1 more for C++, and 9 for numpy.
 
 **Other people's programs.** We drew 462 of gcc's tests of C at random, which pass natively. 441 gave the same as kernels. 15 use what clang or WebAssembly lacks, such as nested functions, and did not build. Five failed their shard, as they do with 32 bits. None gave another answer in silence. One [crashed admission](bugs/admission-crashes-on-a-function-that-never-returns.md).
+
+## Rust
+
+**The problem.** Rust's targets for WASI have [a `usize` of 32 bits](bugs/rust-cuts-a-usize.md).
+
+| Choice | Option | Outcome |
+|---|---|---|
+| The cure | Check overflows, and refuse each cast from a wider type | Not built. It misses `usize::MAX`, wrapping arithmetic and the hash of a slice, and would refuse most crates. |
+| | A target of our own, linked and lowered as C is | Chosen. The standard library needed eight calls redirected to the kit's, and a 64-bit `c_long`. |
+| The compiler | The user's own | Not built. The library's source must be that compiler's, and our edits fit one version. |
+| | Debian 12's `rustc-web` 1.85, unpacked in the cache | Chosen. It has the LLVM of clang-19, and knows the edition of 2024. |
+| The processor's name | `wasm64` | Not built. Rust's library and crates look for `wasm32` beside WASI. |
+| | `wasm32`, with pointers of 64 bits | Chosen |
+
+The first use takes a minute on two cores, and leaves 300 MB in the cache.
+
+**Other people's crates.** One program used Debian's `rand`, `rand_distr`, `serde_json` with derived types, `csv`, `num-bigint` and `rustc-hash`, and 2.4 GiB of memory. Debian strips the crate `wasi`, so a stand-in declared its one import. Only the order of a `HashMap` with a fixed hasher differed from the native build's, since x86 searches 16 slots at once and the portable code 8. The kit's library now searches 16. `rayon` 1.6 failed its shard, as it could start no thread.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -42,8 +43,11 @@ func libraries(t *testing.T, language string) string {
 func build(t *testing.T, compiler string, args ...string) string {
 	t.Helper()
 	needsKit(t)
-	program := filepath.Join(t.TempDir(), "program")
-	if text, err := exec.Command(compiler, append(args, "-O2", "-o", program)...).CombinedOutput(); err != nil {
+	program, optimise := filepath.Join(t.TempDir(), "program"), "-O2"
+	if filepath.Base(compiler) == "rustc" {
+		optimise = "-O"
+	}
+	if text, err := exec.Command(compiler, append(args, optimise, "-o", program)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
 	return program
@@ -134,8 +138,11 @@ func TestOptionsAreFoundAsOnLinux(t *testing.T) {
 func compareWithNative(t *testing.T, source string, kitFlags ...string) {
 	t.Helper()
 	nativeCompiler, kitCompiler := "gcc", "./cc"
-	if filepath.Ext(source) == ".cpp" {
+	switch filepath.Ext(source) {
+	case ".cpp":
 		nativeCompiler, kitCompiler = "g++", "./c++"
+	case ".rs":
+		nativeCompiler, kitCompiler = filepath.Join(libraries(t, "rust"), "bin/rustc"), "./rustc"
 	}
 	native := exec.Command(build(t, nativeCompiler, source, "-lm"))
 	native.Dir = t.TempDir()
@@ -210,27 +217,34 @@ func TestCPlusPlus(t *testing.T) {
 	}
 }
 
-// buildRust builds a model as the manual says.
-func buildRust(t *testing.T) string {
-	t.Helper()
-	needsKit(t)
-	if _, err := os.Stat("/usr/lib/rustlib/wasm32-wasi"); err != nil {
-		t.Skip("libstd-rust-dev-wasm32 is not installed")
+func TestRustAgreesWithItsNativeBuild(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("a kernel walks a HashSet as x86 does")
 	}
-	kernel := filepath.Join(t.TempDir(), "model.wasm")
-	rustc := exec.Command("/usr/bin/rustc", "-O", "--target", "wasm32-wasi", "-C", "overflow-checks=on",
-		"-C", "linker="+must(filepath.Abs("wasm-ld")), "testdata/model.rs", "-o", kernel)
-	if text, err := rustc.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, text)
-	}
-	return kernel
+	compareWithNative(t, "testdata/model.rs")
 }
 
-func TestRust(t *testing.T) {
-	kernel := buildRust(t)
-	for arg, want := range map[string]string{"sum": "with overflow", "": "it gave 0\n", ".": "it gave 1\n"} {
-		if got, err := logOf(t, kernel, arg, true); !strings.Contains(got, want) {
-			t.Errorf("%q: got %q and %v, want %q", arg, got, err, want)
+// A build script runs on this machine, and the crate that it belongs to in the kernel.
+func TestCargoBuildsAModelsCrates(t *testing.T) {
+	needsKit(t)
+	if _, err := exec.LookPath("cargo"); err != nil {
+		t.Skip("cargo is not installed")
+	}
+	folder := t.TempDir()
+	must(0, os.CopyFS(folder, os.DirFS("testdata/crates")))
+	cargo := exec.Command(must(filepath.Abs("cargo")), "build", "--release", "--offline", "--target-dir", "target")
+	cargo.Dir = folder
+	if text, err := cargo.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	kernel := filepath.Join(folder, "target/wasm64-wasi/release/model.wasm")
+	for arg, want := range map[string]string{
+		"7500000000": "it gave 7500000000\n",
+		"-1":         "panicked at src/main.rs:",
+		"hoard":      "ran out of memory",
+	} {
+		if got, err := logOf(t, kernel, arg, false); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q and %v, want %q", arg, got, err, want)
 		}
 	}
 }

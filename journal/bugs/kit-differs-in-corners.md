@@ -20,4 +20,4 @@
 
 **Test.** `TestRandomNumbersAreLinuxs`, `TestMathsSetsErrnoAsOnLinux`, `TestCornersAreAsOnLinux`, `TestCPlusPlusAgreesWithGNUs` and `TestAModelIsRightOrFails`, in `kit`. The second also found that WASI's `acoshf` gives a number for some negative values.
 
-**What no design removes.** C leaves some things open, and there is no one native answer to match. `0.0 / 0` prints `-nan` on x86 and `nan` on Arm. gcc on x86 works out a call's arguments from the right, and clang from the left. glibc's `sin` rounds differently with fused multiply-add. A read through a null pointer is undefined, and here gives zeros. A check of null pointers [missed `p[5]`, and stopped sound models](kit-seals-a-model-past-its-memory.md). `ilogb` and `nextafter` set no `errno`, which C also allows. `TestKnownBug_kit_differs_in_corners` is expected to fail.
+**What no design removes.** C leaves some things open, and there is no one native answer to match. `0.0 / 0` prints `-nan` on x86 and `nan` on Arm. gcc on x86 works out a call's arguments from the right, and clang from the left. glibc's `sin` rounds differently with fused multiply-add. A read through a null pointer is undefined, and here gives zeros. A check of null pointers [missed `p[5]`, and stopped sound models](kit-seals-a-model-past-its-memory.md). Rust leaves open the order of a hash table: its own `HashMap` with a fixed hasher is walked as on x86, and the crate `hashbrown` as on Arm. `ilogb` and `nextafter` set no `errno`, which C also allows. `TestKnownBug_kit_differs_in_corners` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Why no check can do it.** With 32 bits, `(size_t)-6 + 10` and `4294967290 + 10` are one addition of the same bits. The first is 4 on Linux too, and the second is not. So a check either misses the lost sum or stops the sound model.
 
-**Fix.** C, C++ and numpy are [built with 64-bit types](../porting-kit.md), so the checks are gone. That also mends casts, and [every other bug](kit-passes-signed-overflow.md) of the short `long`. [Rust's `usize`](rust-cuts-a-usize.md) keeps 32 bits.
+**Fix.** C, C++ and numpy are [built with 64-bit types](../porting-kit.md), so the checks are gone. That also mends casts, and [every other bug](kit-passes-signed-overflow.md) of the short `long`. [Rust's `usize`](rust-cuts-a-usize.md) followed.
 
 **Cost.** Models must be built again, and the kit builds its libraries on first use.
 

@@ -1,11 +1,13 @@
-# Rust cuts a usize
+# Rust cut a usize
 
-This bug is open. It is what [the fix for C](kit-misses-unsigned-overflow.md) leaves.
+This is what [the fix for C](kit-misses-unsigned-overflow.md) had left.
 
-**How it shows.** `7_500_000_000_u64 as usize` is 3,205,032,704 in a kernel. Arithmetic that overflows fails the shard, but only with the manual's `-C overflow-checks=on`.
+**How it showed.** `7_500_000_000_u64 as usize` was 3,205,032,704 in a kernel, with no message. Wrapping arithmetic, `usize::MAX`, the hash of any slice and a random range of `usize` also differed from the native build's.
 
-**Cause.** Rust's targets for WASI have 32-bit addresses, and its checks do not cover `as`.
+**Cause.** Rust's targets for WASI have 32-bit addresses, and its checks of overflow do not cover `as`.
 
-**What is left to try.** Rust has no target `wasm64-wasi`, and its standard library would need a port. The kit could then link it as it does C.
+**Fix.** `kit/rustc` and `kit/cargo` compile for [a target of our own](../porting-kit.md#rust), on which a `usize` has 64 bits.
 
-**Test.** `TestKnownBug_rust_cuts_a_usize`, in `kit`, is expected to fail.
+**Cost.** Models must be built again, with Rust 1.85.
+
+**Test.** `TestRustAgreesWithItsNativeBuild` and `TestCargoBuildsAModelsCrates`, in `kit`.
