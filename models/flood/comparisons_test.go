@@ -190,7 +190,7 @@ reach = [{ name = "dike", ends = [[310, 210], [310, 150]], fragility = [[1.6, 0]
 `+oneSeries).Append("s.csv", "hours,q_m3s\n0,0\n1,10\n2,2\n3,0\n")
 	got, want := run(t, load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) }), t.TempDir(), nil).Scenarios[0], unchecked(t, site)[0]
 	for i, loss := range got.Losses {
-		if off := math.Abs(loss.Loss - want.Losses[i].Loss); loss.ReturnPeriod >= 50 && (off > loss.Errors.Subgrid || loss.Errors.Subgrid > 5*off) {
+		if off := math.Abs(loss.Loss - want.Losses[i].Loss); loss.ReturnPeriod >= 50 && (off > loss.Errors.Subgrid || off > 0.05*loss.Loss || loss.Errors.Subgrid > 0.25*loss.Loss) {
 			t.Errorf("the %d-year loss of %.0f is off by %.0f, with the errors %+v", loss.ReturnPeriod, loss.Loss, off, loss.Errors)
 		}
 	}

@@ -11,9 +11,9 @@ const (
 	mostStrips = 4
 	// leastWet is the share of a cell that its first water is spread over. Less would need shorter steps.
 	leastWet = 0.25
-	// mostFall is the share of its depth by which water may be taken to fall from a cell's middle to its side.
+	// UsualFall is the share of its depth by which water may be taken to fall from a cell's middle to its side.
 	// Where it would fall further, as in a film on a hillside, the water is at that side already.
-	mostFall = 0.1
+	UsualFall = 0.1
 	// mostSpent is the share of its head that water loses along a rough crest, if it falls freely from the far side.
 	mostSpent = 0.65
 )
@@ -39,7 +39,7 @@ const (
 // A section has these vectors, and then its strips, lowest first.
 const (
 	sectionRise = iota * vec.Lanes // from this cell's bed to the next one's
-	sectionCrest
+	sectionFall                    // such as UsualFall, and zero on a crest
 	firstStrip
 )
 
@@ -116,13 +116,11 @@ func (t *Terrain) SetStore(cell int, beds []float64) {
 	store[full], store[steepness], store[area] = mean(count), float32(min(whole/count, 1/leastWet)), float32(count/whole)
 }
 
-// SetSection opens a cell's face to the east (axis 0) or south (axis 1).
-func (t *Terrain) SetSection(cell, axis int, strips []Strip, crest bool) {
+// SetSection opens a cell's face to the east (axis 0) or south (axis 1). Its fall is as [UsualFall], and zero on a crest.
+func (t *Terrain) SetSection(cell, axis int, strips []Strip, fall float64) {
 	section := t.Subgrid.section(t.place(cell), axis)
 	section[sectionRise] = float32(t.Bed[cell+[...]int{1, t.Columns}[axis]] - t.Bed[cell])
-	if crest {
-		section[sectionCrest] = 1
-	}
+	section[sectionFall] = float32(fall)
 	for i, strip := range strips {
 		row := section[firstStrip+i*stripLength:]
 		row[stripSill], row[stripStep], row[stripWidth] = float32(strip.Sill-t.Bed[cell]), float32(strip.Step), float32(strip.Width)
@@ -140,7 +138,7 @@ func (t *Terrain) sill(a, b int) (level float64, crest bool) {
 		return math.Max(t.Bed[a], t.Bed[b]), false
 	}
 	section := t.Subgrid.section(t.place(first), face%2)
-	return t.Bed[first] + float64(section[firstStrip+stripSill]), section[sectionCrest] != 0
+	return t.Bed[first] + float64(section[firstStrip+stripSill]), section[sectionFall] == 0
 }
 
 // laySections is lay with a Subgrid.
@@ -184,7 +182,7 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 			continue
 		}
 		// The finer cells would take their depths from the one beside the face, and not from this cell's middle.
-		atSide := level.Sub(vec.Smaller(drop.Mul(toSide), level.Sub(lowest).Mul(vec.Of(mostFall))).Mul(one.Sub(section.Load(sectionCrest))))
+		atSide := level.Sub(vec.Smaller(drop.Mul(toSide), level.Sub(lowest).Mul(section.Load(sectionFall))))
 		// A strip conveys its area × h^(2/3) ÷ √(its share of a plain bed's friction). What it passes takes in a weir's loss too.
 		wetArea, moment, conveyance, passed := vec.Of(1e-20), vec.Of(1e-32), vec.Of(1e-28), vec.Of(1e-28)
 		for strip := firstStrip; strip < sectionLength; strip += stripLength {

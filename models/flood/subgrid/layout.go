@@ -15,6 +15,7 @@
 package subgrid
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -35,6 +36,10 @@ type Layout struct {
 	owners  []way
 	lifts   []float32
 	adopted map[int][]int // the fine cells that a coarse one has beyond its block
+
+	nearOpening map[int]bool    // the blocks that hold a cell of one
+	passages    map[int]passage // by the numbers of their faces
+	mouths      map[int]float64 // the coarse cells that an opening has left small, and what their contacts' widths count for
 }
 
 // A way leads to a coarse cell's neighbour, or to itself.
@@ -53,7 +58,13 @@ func New(r *hydro.River, size int) *Layout {
 		l.roughness = make([]float64, len(l.Coarse.Bed))
 	}
 	l.owners, l.lifts = make([]way, len(fine.Bed)), make([]float32, len(fine.Bed))
-	l.adopt(slices.Concat(byRows(l, l.fillBlocks)...))
+	openings := l.findOpenings()
+	l.fine = l.shut(openings)
+	cutOff := slices.Concat(byRows(l, l.fillBlocks)...)
+	l.adopt(cutOff)
+	l.fine = fine
+	l.adopt(cutOff) // what only an opening leads to
+	l.findPassages(openings)
 	l.Coarse.MakeSubgrid(size)
 	l.findSections()
 	return l
@@ -83,40 +94,54 @@ func (l *Layout) block(cell int) (top, bottom, left, right int) {
 // fillBlocks finds the level at which water from the lowest cell of each block comes to its
 // others, and returns those that it comes to only over a crest.
 func (l *Layout) fillBlocks(first, end int) (cutOff []int) {
-	beds, columns, side := l.fine.Bed, l.fine.Columns, l.Size+2
-	floors := make([]float64, side*side) // with a frame
+	floors := make([]float64, (l.Size+2)*(l.Size+2)) // with a frame
+	var cells []int
 	for cell := first; cell < end; cell++ {
 		top, bottom, left, right := l.block(cell)
-		lowest := top*columns + left
-		for row := top; row < bottom; row++ {
-			for at := row*columns + left; at < row*columns+right; at++ {
-				if beds[at] < beds[lowest] {
-					lowest = at
-				}
-			}
-		}
-		l.Coarse.Bed[cell] = beds[lowest]
-		if len(l.roughness) > 0 {
-			l.roughness[cell] = l.settings.Roughness[lowest]
-		}
-		for i := range floors {
-			floors[i] = hydro.Wall
-		}
-		floors[(lowest/columns-top+1)*side+lowest%columns-left+1] = beds[lowest]
-		crests := l.crestsIn(cell)
-		for lowerFloors(floors, crests, side, beds[top*columns+left:], columns, bottom-top, right-left) {
-		}
+		cells = cells[:0]
 		for row := top; row < bottom; row++ {
 			for column := left; column < right; column++ {
-				at := row*columns + column
-				l.lifts[at] = float32(floors[(row-top+1)*side+column-left+1] - beds[at])
-				if l.lifts[at] > hydro.LeastCrest {
-					cutOff = append(cutOff, at)
-				}
+				cells = append(cells, row*l.fine.Columns+column)
+			}
+		}
+		l.fillFromLowest(cell, cells, floors)
+		// An opening is often the lowest place of all. Were it left as a cell by itself, the faces might not join it to both sides.
+		if l.nearOpening[cell] {
+			beyond := slices.DeleteFunc(slices.Clone(cells), func(at int) bool { return l.lifts[at] <= leastFlank })
+			if len(beyond) > len(cells)/2 {
+				l.fillFromLowest(cell, beyond, floors)
+			}
+		}
+		for _, at := range cells {
+			if l.lifts[at] > hydro.LeastCrest {
+				cutOff = append(cutOff, at)
 			}
 		}
 	}
 	return cutOff
+}
+
+// fillFromLowest gives a block's cells their lifts, for water that comes from the lowest of some of them.
+func (l *Layout) fillFromLowest(cell int, among []int, floors []float64) {
+	beds, columns, side := l.fine.Bed, l.fine.Columns, l.Size+2
+	top, bottom, left, right := l.block(cell)
+	lowest := slices.MinFunc(among, func(a, b int) int { return cmp.Compare(beds[a], beds[b]) })
+	l.Coarse.Bed[cell] = beds[lowest]
+	if len(l.roughness) > 0 {
+		l.roughness[cell] = l.settings.Roughness[lowest]
+	}
+	for i := range floors {
+		floors[i] = hydro.Wall
+	}
+	floors[(lowest/columns-top+1)*side+lowest%columns-left+1] = beds[lowest]
+	crests := l.crestsIn(cell)
+	for lowerFloors(floors, crests, side, beds[top*columns+left:], columns, bottom-top, right-left) {
+	}
+	for row := top; row < bottom; row++ {
+		for column := left; column < right; column++ {
+			l.lifts[row*columns+column] = float32(floors[(row-top+1)*side+column-left+1] - beds[row*columns+column])
+		}
+	}
 }
 
 // crestsIn returns the levels of the weirs to the east and south of each place in a block and its frame, or nil if it has none.

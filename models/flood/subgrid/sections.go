@@ -19,6 +19,8 @@ type contact struct {
 	sill     float64 // where the water of both comes to it
 }
 
+func (c contact) face() int { return 2*c.at + c.axis }
+
 // A side is a coarse cell's face to the east (axis 0) or south (axis 1).
 type side struct{ cell, axis int }
 
@@ -47,12 +49,12 @@ func (l *Layout) contacts(found []contact, cell int, members []int) []contact {
 
 // findSections fills in the coarse terrain's Subgrid.
 func (l *Layout) findSections() {
-	type corner struct {
+	type diagonal struct {
 		cell int
 		contact
 	}
 	sills := [2][]float64{slices.Repeat([]float64{hydro.Wall}, len(l.Coarse.Bed)), slices.Repeat([]float64{hydro.Wall}, len(l.Coarse.Bed))}
-	corners := byRows(l, func(first, end int) (corners []corner) {
+	corners := byRows(l, func(first, end int) (corners []diagonal) {
 		var members []int
 		var contacts []contact
 		for cell := first; cell < end; cell++ {
@@ -60,7 +62,9 @@ func (l *Layout) findSections() {
 			contacts = l.contacts(contacts[:0], cell, members)
 			for _, c := range contacts {
 				if c.to.down != 0 && c.to.right != 0 {
-					corners = append(corners, corner{cell, c})
+					corners = append(corners, diagonal{cell, c})
+				} else if p, inOpening := l.passages[c.face()]; inOpening { // a way round by it would be a second opening
+					sills[c.to.down][cell] = min(sills[c.to.down][cell], max(c.sill, p.flank))
 				} else {
 					sills[c.to.down][cell] = min(sills[c.to.down][cell], c.sill)
 				}
@@ -115,7 +119,7 @@ func (l *Layout) route(cell int, c contact, sills [2][]float64) (through side, s
 		other := sills[legs[i^1].axis][legs[i^1].cell]
 		// On a crest it belongs to the leg that crosses it, and elsewhere to one that lies as it does.
 		cost := other
-		if face.Crest == 0 {
+		if _, inOpening := l.passages[c.face()]; face.Crest == 0 && !inOpening {
 			cost = max(other, c.sill) + float64(hydro.LeastCrest*float64(leg.axis^c.axis))
 		}
 		if cost < least {
@@ -137,7 +141,9 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 	for _, c := range contacts {
 		face, _ := l.fine.Face(c.at, c.axis, l.settings)
 		strip := hydro.Strip{Sill: c.sill, Width: 1 / float64(l.Size)}
-		if across := l.crestBeside(c); face.Crest == 0 && across > 0 && barred {
+		if p, inOpening := l.passages[c.face()]; inOpening && face.Crest == 0 {
+			strip.Step, strip.Width = face.Rise, strip.Width*p.width*math.Sqrt(cmp.Or(manning2, face.Manning2)/face.Manning2)
+		} else if across := l.crestBeside(c); face.Crest == 0 && across > 0 && barred {
 			strip.Step, strip.Width, strip.Crest = max(c.sill-l.meanBed(c), 0), strip.Width*sidelong, 1+float64(across-1)/float64(l.Size)
 		} else if face.Crest > 0 {
 			strip.Crest = 1 + l.levelTop(c)/float64(l.Size)
@@ -147,17 +153,22 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 			lift := c.sill - l.fine.Bed[c.at] - max(face.Rise, 0)
 			strip.Step = face.Rise + math.Copysign(lift+lift, face.Rise)
 			strip.Width *= math.Sqrt(cmp.Or(manning2, face.Manning2) / face.Manning2)
-			if c.axis != s.axis {
+			if widened := max(l.mouths[s.cell], l.mouths[next]); widened > 0 {
+				strip.Width *= widened
+			} else if c.axis != s.axis {
 				strip.Width *= sidelong
 			}
 		}
 		strips = append(strips, strip)
 	}
-	crest := strips[0].Crest > 0
+	fall := cmp.Or(l.passages[contacts[0].face()].fall, hydro.UsualFall)
+	if strips[0].Crest > 0 {
+		fall = 0
+	}
 	for len(strips) > l.Coarse.Subgrid.Strips() {
 		strips = mergeClosest(strips)
 	}
-	l.Coarse.SetSection(s.cell, s.axis, strips, crest)
+	l.Coarse.SetSection(s.cell, s.axis, strips, fall)
 	return strips
 }
 
