@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"strings"
+	"sync"
 )
 
 // misspeltField returns a key of a body that names a field only in another case, or else "". Package json takes
@@ -36,12 +37,19 @@ func misspeltField(body json.RawMessage, into reflect.Type) string {
 	return ""
 }
 
+// fieldsByType spares each key of a body a walk through its struct.
+var fieldsByType sync.Map
+
 // memberType returns that of a map's values, or of the field of a struct with just that name in JSON, or nil.
 func memberType(of reflect.Type, key string) reflect.Type {
 	if of.Kind() == reflect.Map {
 		return of.Elem()
 	}
-	for _, field := range reflect.VisibleFields(of) {
+	fields, known := fieldsByType.Load(of)
+	if !known {
+		fields, _ = fieldsByType.LoadOrStore(of, reflect.VisibleFields(of))
+	}
+	for _, field := range fields.([]reflect.StructField) {
 		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name == key || name == "" && strings.EqualFold(field.Name, key) {
 			return field.Type
 		}

@@ -149,6 +149,7 @@ func (s *server) lostChange(r changeReceipt) (lost string, err error) {
 	var decided bool
 	err = s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		lost, decided = lostEpoch(r.Epoch, l)
+		decided = decided || l.AuditedLately(r.AuditMark)
 		return nil
 	})
 	if decided || err != nil {

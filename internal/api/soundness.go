@@ -33,8 +33,11 @@ func (r recollection) sound() bool {
 	if len(r.seal) == 0 || r.result == (contract.Hash{}) {
 		return true // it is not sealed, or has been deleted
 	}
-	seal, err := bundle.Verify(r.seal)
-	return err == nil && seal.Job == ledger.JobName(r.job) && seal.Contract == r.contract && seal.Result == r.result
+	name := ledger.JobName(r.job)
+	return holds(&soundSeals, func() bool {
+		seal, err := bundle.Verify(r.seal)
+		return err == nil && seal.Job == name && seal.Contract == r.contract && seal.Result == r.result
+	}, []byte(name), r.contract[:], r.result[:], r.seal)
 }
 
 // checkSeals is slow, so it must not run under the ledger's lock.

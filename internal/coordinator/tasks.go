@@ -38,9 +38,12 @@ func (c *Coordinator) DoTask(r *http.Request, task *keeper.Task) ([]keeper.Outco
 }
 
 func (c *Coordinator) awaitApplied(ctx context.Context, index uint64) error {
+	if c.host.Applied() >= index {
+		return nil
+	}
 	lagging, stop := context.WithTimeout(ctx, lagPatience)
 	defer stop()
-	for c.host.Status().Applied < index {
+	for c.host.Applied() < index {
 		if !wait.For(lagging, time.Millisecond) {
 			return errors.New("it lags behind the log")
 		}

@@ -210,6 +210,13 @@ func (h *Host) Doubted() bool { return h.node.Doubted() }
 // Store is [Node.Store].
 func (h *Host) Store() Reader { return h.node.Store() }
 
+// Applied is that of [Host.Status], at a small part of its cost.
+func (h *Host) Applied() uint64 {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.node.appliedIndex()
+}
+
 // Status says how this member sees the group.
 func (h *Host) Status() Status {
 	status := h.node.Status()

@@ -84,7 +84,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Replaced: n.replacement(), JustStarted: n.now < atWorkTicks,
+		Applied: n.appliedIndex(), Replaced: n.replacement(), JustStarted: n.now < atWorkTicks,
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
@@ -226,3 +226,5 @@ func (n *Node) aboutPeers() string {
 	}
 	return " (" + strings.Join(notes, ", ") + ")"
 }
+
+func (n *Node) appliedIndex() uint64 { return min(n.applied.Applied.Index, n.machineAt.Load()) }

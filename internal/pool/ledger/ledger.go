@@ -154,8 +154,9 @@ type clerk struct {
 	unsaved unsaved
 	charges
 	aside func(work func())
-	// These two are not stored, so no rule may read them.
+	// These are not stored, so no rule may read them.
 	lastAudit      AuditMark
+	recentAudits   [1 << 12]AuditMark // by index
 	lastRevocation uint64
 	revokedInHalt  bool
 

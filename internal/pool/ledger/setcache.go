@@ -13,7 +13,7 @@ import (
 // Set returns the set with an id, or nil. It is good until the next checkpoint.
 func (book *jobBook) Set(id uint64) *Set {
 	s := book.setsByID[id]
-	if s == nil && id != 0 {
+	if s == nil && id != 0 && book.jobsByID[id] == nil { // most ids are a job's, which no set shares
 		s = book.readSet(id)
 	}
 	if s == nil || s.dropped {
