@@ -51,9 +51,17 @@ func (c *Client) PartialOutputs(ctx context.Context, id string) (Job, error) {
 
 func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, error) {
 	job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs" + query("partial", partial), bulk: true})
+	if err != nil {
+		return job, err
+	}
+	return c.declared(ctx, job)
+}
+
+// declared tells a job's outputs what its contract says of them, if they need that.
+func (c *Client) declared(ctx context.Context, job Job) (Job, error) {
 	for name := range job.Outputs {
 		// Such a name makes a summary only of a sum, and the answer does not say what is one.
-		if err == nil && (strings.HasSuffix(name, jobfile.MeanSuffix) || strings.HasSuffix(name, jobfile.HistogramSuffix)) {
+		if strings.HasSuffix(name, jobfile.MeanSuffix) || strings.HasSuffix(name, jobfile.HistogramSuffix) {
 			terms, err := c.Contract(ctx, job.ID)
 			if err != nil {
 				return Job{}, err
@@ -62,7 +70,7 @@ func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, err
 			break
 		}
 	}
-	return job, err
+	return job, nil
 }
 
 // Wait returns the job once it has ended, with its outputs if it has any. A
@@ -73,8 +81,10 @@ func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, err
 func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
 	seen, longestRest := Job{ID: id}, firstRest
 	for {
-		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds, "brief", true)})
-		if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
+		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds, "brief", true, "outputs", true)})
+		if err == nil && job.Outputs != nil { // small ones come with the job's end
+			job, err = c.declared(ctx, job)
+		} else if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
 			job, err = c.Outputs(ctx, id)
 		}
 		refused, _ := errors.AsType[*Error](err)

@@ -137,7 +137,7 @@ func (c *call) checkQuery() error {
 func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }
 
 // switches are the query parameters that are true or false.
-var switches = []string{"accept_loss", "brief", "disputed", "partial", "private", "raw", "sets"}
+var switches = []string{"accept_loss", "brief", "disputed", "outputs", "partial", "private", "raw", "sets"}
 
 // isOn reads one of the switches. It takes True and 1 too, as other languages write them.
 func (c *call) isOn(name string) bool {

@@ -113,11 +113,7 @@ func (s *server) withReceipt(job snapshot) client.Job {
 
 // answerJob returns a job as it is after a command that concerned it.
 func (s *server) answerJob(c *call, id uint64) (any, error) {
-	return s.answerNamed(c, ledger.JobName(id))
-}
-
-func (s *server) answerNamed(c *call, name string) (any, error) {
-	job, err := s.readJob(c, name, c.lists)
+	job, err := s.readJob(c, ledger.JobName(id), c.lists)
 	return s.withReceipt(job), err
 }
 

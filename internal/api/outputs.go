@@ -16,17 +16,25 @@ import (
 
 // jobWithOutputs returns the job in the request's path with what outputs it has.
 func (s *server) jobWithOutputs(c *call) (client.Job, error) {
+	job, err := s.namedJob(c)
+	if err != nil {
+		return client.Job{}, err
+	}
+	return s.withOutputs(c, job)
+}
+
+func (s *server) withOutputs(c *call, job snapshot) (_ client.Job, err error) {
 	for {
-		before, err := s.namedJob(c)
-		if err != nil {
-			return client.Job{}, err
-		}
+		before := job
 		if err := s.awaitOutputs(c, before); err != nil {
 			return client.Job{}, err
 		}
 		value, provisional, valueErr := s.valueOf(c, before)
 		// The value was read after the job. If the job has since ended or been reopened, they may not belong together.
-		job, err := s.namedJob(c)
+		// A sealed job's never change. But if they are large, a dispute may have come while the call waited for room.
+		if before.view.State != client.Sealed || valueErr != nil || outputBytes(before) >= smallBytes {
+			job, err = s.namedJob(c)
+		}
 		switch {
 		case err != nil:
 			return client.Job{}, err

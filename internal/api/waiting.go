@@ -22,6 +22,8 @@ const (
 	listedPerReport, summedPerReport = 20, 100
 	// longestHold is the most time between two reports, whatever the budget.
 	longestHold = 30 * time.Second
+	// waitersOutputBytes bounds the outputs that come with a job's end. Larger ones take a request of their own, which may be slow.
+	waitersOutputBytes = 64 << 10
 	// waitersEach lets an analyst wait for every job that they may have open, and leaves others room at a gateway.
 	waitersEach = maxOpenJobs + 100
 )
@@ -72,7 +74,13 @@ func (s *server) getJob(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.answerNamed(c, c.PathValue("job"))
+	job, err := s.readJob(c, c.PathValue("job"), c.lists)
+	hasResult := job.view.Members == nil && job.record.GetResult() != nil
+	if err != nil || !hasResult || !c.isOn("outputs") || outputBytes(job) > waitersOutputBytes {
+		return s.withReceipt(job), err
+	}
+	whole, err := s.withOutputs(c, job)
+	return download{"application/json", "", whole.WriteJSON}, err
 }
 
 // awaitEnd returns at once if the caller has no such job.

@@ -20,25 +20,29 @@ import (
 var ErrNoResult error = ledger.Refusal("the job has no result")
 
 func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*ledger.Job) error) error {
-	return c.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	return c.Read(ctx, visiting(id, visit))
+}
+
+func visiting(id uint64, visit func(*ledger.Job) error) func(*ledger.Ledger, *dispatch.Dispatcher) error {
+	return func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		j := l.Job(id)
 		if j == nil || j.Contract() == nil {
 			return ledger.ErrNoSuchJob
 		}
 		return visit(j)
-	})
+	}
 }
 
-// Root returns the outputs of a sealed or screened job.
+// Root returns the outputs of a sealed or screened job. The caller has just read the job, so it need not confirm the leader again.
 func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error) {
 	var read func(keeper.Keeper, *slog.Logger) (*reduce.Value, error)
-	err := c.readJob(ctx, id, func(j *ledger.Job) error {
+	err := c.Peek(visiting(id, func(j *ledger.Job) error {
 		if j.Result() == nil {
 			return ErrNoResult
 		}
 		read = rootReader(j)
 		return nil
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
