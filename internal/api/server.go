@@ -46,7 +46,7 @@ type Options struct {
 type server struct {
 	Options
 	node        *coordinator.Coordinator
-	others      coordinator.SecondOpinions
+	others      *coordinator.SecondOpinions
 	files       files.Store
 	parts       *files.Parts
 	limits      *limits

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
@@ -19,6 +21,10 @@ const (
 	opinionPatience = time.Second
 	// opinionConnections bounds the sockets that a crowd of readers can open to each follower.
 	opinionConnections = 32
+	// A round asks the next follower if one has not agreed within secondAfter. The next round may then start too.
+	secondAfter = 20 * time.Millisecond
+	// gistsPerRound keeps a long list from holding up the short ones.
+	gistsPerRound = 1024
 )
 
 // An Opinion is what one coordinator says of another's gists.
@@ -70,45 +76,114 @@ func (c *Coordinator) opinionOf(gists []ledger.Gist) (opinion Opinion, err error
 	return opinion, err
 }
 
-// SecondOpinions asks the other coordinators about what a leader is going to show.
+// SecondOpinions asks the other coordinators about what a leader is going to show. Those who ask at about the same time
+// share a round, which goes to one follower. Only if that disagrees does each ask all followers for itself.
 type SecondOpinions struct {
 	c     *Coordinator
 	peers peer.Client
+	// turn is held by the round that is under way. agreed is the follower that was last the first to agree.
+	turn   sync.Mutex
+	agreed atomic.Pointer[string]
+
+	mu   sync.Mutex
+	next *opinionRound
+}
+
+type opinionRound struct {
+	gists        []ledger.Gist
+	ended        chan struct{}
+	contradicted bool
 }
 
 // SecondOpinions returns one with connections of its own.
-func (c *Coordinator) SecondOpinions() SecondOpinions {
-	return SecondOpinions{c, c.peers.WithAtMost(opinionConnections)}
+func (c *Coordinator) SecondOpinions() *SecondOpinions {
+	return &SecondOpinions{c: c, peers: c.peers.WithAtMost(opinionConnections)}
 }
 
 // Contradict reports whether a follower has other gists, and none has these. The coordinators then compare their states, which settles who is wrong.
-func (o SecondOpinions) Contradict(gists []ledger.Gist) (contradicted bool) {
+func (o *SecondOpinions) Contradict(gists []ledger.Gist) bool {
 	if len(gists) == 0 {
 		return false
 	}
-	status := o.c.host.Status()
-	followers := slices.DeleteFunc(slices.Clone(status.Members), func(m replica.Member) bool {
-		return m.Name == status.Name || !m.Voter || !m.Reachable || m.Behind
-	})
-	opinions := make(chan *Opinion, len(followers))
-	for _, m := range followers {
-		go func() { opinions <- o.ask(m, gists) }()
-	}
-	for range followers {
-		switch opinion := <-opinions; {
-		case opinion == nil:
-		case opinion.Differs == 0:
+	if round := o.join(gists); round != nil {
+		if <-round.ended; !round.contradicted {
 			return false
-		default:
-			o.c.CompareJob(opinion.Differs)
-			contradicted = true
+		}
+	}
+	return o.askInTurn(gists)
+}
+
+// join returns nil if the next round has no room.
+func (o *SecondOpinions) join(gists []ledger.Gist) *opinionRound {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.next == nil {
+		o.next = &opinionRound{ended: make(chan struct{})}
+		go o.run(o.next)
+	}
+	if len(o.next.gists)+len(gists) > gistsPerRound {
+		return nil
+	}
+	o.next.gists = append(o.next.gists, gists...)
+	return o.next
+}
+
+func (o *SecondOpinions) run(round *opinionRound) {
+	defer close(round.ended)
+	o.turn.Lock()
+	endTurn := sync.OnceFunc(o.turn.Unlock)
+	defer endTurn()
+	defer time.AfterFunc(secondAfter, endTurn).Stop()
+	o.mu.Lock()
+	o.next = nil
+	o.mu.Unlock()
+	round.contradicted = len(round.gists) > 0 && o.askInTurn(round.gists)
+}
+
+func (o *SecondOpinions) askInTurn(gists []ledger.Gist) (contradicted bool) {
+	followers := o.followers()
+	opinions, first := make(chan *Opinion, len(followers)), sync.Once{}
+	for asked, awaited := 0, len(followers); awaited > 0; {
+		var impatient <-chan time.Time
+		if asked < len(followers) {
+			m := followers[asked]
+			go func() {
+				opinion := o.ask(m, gists)
+				if opinion != nil && opinion.Differs == 0 {
+					first.Do(func() { o.agreed.Store(&m.Name) })
+				}
+				opinions <- opinion
+			}()
+			asked, impatient = asked+1, time.After(secondAfter)
+		}
+		select {
+		case <-impatient:
+		case opinion := <-opinions:
+			if awaited--; opinion != nil && opinion.Differs == 0 {
+				return false
+			} else if opinion != nil {
+				o.c.CompareJob(opinion.Differs)
+				contradicted = true
+			}
 		}
 	}
 	return contradicted
 }
 
+// followers returns those that can have an opinion, and first the one that was last quickest.
+func (o *SecondOpinions) followers() []replica.Member {
+	status, last := o.c.host.Status(), o.agreed.Load()
+	followers := slices.DeleteFunc(status.Members, func(m replica.Member) bool {
+		return m.Name == status.Name || !m.Voter || !m.Reachable || m.Behind
+	})
+	if at := slices.IndexFunc(followers, func(m replica.Member) bool { return last != nil && m.Name == *last }); at > 0 {
+		followers[0], followers[at] = followers[at], followers[0]
+	}
+	return followers
+}
+
 // ask returns nil if no answer comes. It goes on after another follower has answered, since a call that is cut off costs its connection.
-func (o SecondOpinions) ask(m replica.Member, gists []ledger.Gist) *Opinion {
+func (o *SecondOpinions) ask(m replica.Member, gists []ledger.Gist) *Opinion {
 	ctx, stop := context.WithTimeout(context.Background(), opinionPatience)
 	defer stop()
 	var opinion Opinion
