@@ -154,7 +154,9 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	k.turn++
 	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])
 	load := func(name string) int {
-		if name == status.Name {
+		if name == status.Name && isSlight(task) {
+			return -1
+		} else if name == status.Name {
 			return 2*k.tasks[name] + 1 // it has the votes to count too
 		}
 		return k.tasks[name]
@@ -173,6 +175,12 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 		panel.Writer = status.Name // it alone keeps track of what the bucket holds
 	}
 	return panel
+}
+
+// isSlight reports whether a task costs the leader less than to ask another for it would.
+func isSlight(task *keeper.Task) bool {
+	const slightBytes = 64 << 10
+	return task.Product == keeper.Root && len(task.Plans[0].Pieces)*keeper.MostRootBytes(task.Contract) <= slightBytes
 }
 
 // coordinatorToSpare returns one that is down, which then has less to fetch when it is back, or else one that lags. Otherwise the leader
