@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ const maxErrorBytes = 1 << 20
 
 // LifeHeader asks for the interim answer 102, a few times a second, while the pool does long work for a request.
 const LifeHeader = "Tidepool-Show-Life"
+
+// LifeAsTold is the value of [LifeHeader] from a client that heeds NextLifeHeader. In an interim answer, that gives the most seconds until the next.
+const LifeAsTold, NextLifeHeader = "as-told", "Tidepool-Next-Life"
 
 // ResumeHeader has the size and the SHA-256 of the start of an export that the
 // client has. An answer that leaves that out has the header too.
@@ -173,8 +177,11 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 			}
 		}))
 	}
-	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+	trace.Got1xxResponse = func(_ int, header textproto.MIMEHeader) error {
 		moved()
+		if next, err := strconv.ParseFloat(header.Get(NextLifeHeader), 64); err == nil && next > 0 {
+			watchdog.Reset(seconds(next) + silence + c.distance.delay())
+		}
 		if r.onLife != nil {
 			r.onLife()
 		}
@@ -287,7 +294,7 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 		message.ContentLength = int64(r.upload.size)
 	}
 	message.Header.Set("Authorization", "Bearer "+c.config.Token)
-	message.Header.Set(LifeHeader, "yes")
+	message.Header.Set(LifeHeader, LifeAsTold)
 	if r.id != "" {
 		message.Header.Set(RequestHeader, r.id)
 	}

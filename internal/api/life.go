@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 // were asked for, while it has a request in hand.
 const (
 	lifeInterval = 400 * time.Millisecond
-	// heldLifeInterval is for waiting clients, which are many.
-	heldLifeInterval = 1200 * time.Millisecond
+	// Waiting clients are many, so they get a sign only in each heldLifeInterval. One that can be told gets them still more seldom in a crowd.
+	heldLifeInterval, longestLifeInterval = 1200 * time.Millisecond, 6 * time.Second
 	// longestBusyLife lets silence tell of a request that hangs while the rest of the pool goes on.
 	longestBusyLife = 3 * longestInLine
 )
@@ -26,6 +27,21 @@ func (c *call) showLife() (stop func()) { return c.showLifeEvery(lifeInterval) }
 
 func (c *call) showLifeEvery(interval time.Duration) (stop func()) {
 	return c.showLifeIf(interval, func() bool { return true })
+}
+
+// showLifeWhileHeld is for a request that waits so long for its turn to get a report of progress.
+func (c *call) showLifeWhileHeld(hold time.Duration) (stop func()) {
+	interval, header := heldLifeInterval, c.response.Header()
+	if c.Header.Get(client.LifeHeader) == client.LifeAsTold {
+		interval = min(max(heldLifeInterval, (hold/3).Truncate(heldLifeInterval)), longestLifeInterval) // so that many share a timer's round
+		header.Set(client.NextLifeHeader, strconv.FormatFloat(interval.Seconds(), 'f', -1, 64))
+	}
+	c.response.WriteHeader(http.StatusProcessing)
+	stopSigns := c.showLifeEvery(interval)
+	return func() {
+		stopSigns()
+		header.Del(client.NextLifeHeader)
+	}
 }
 
 // showLifeWhileBusy is for a request that would be quick, but for the others ahead of it. It gives a sign only if the pool

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -97,11 +96,9 @@ func (s *server) awaitEnd(c *call, asked time.Duration) error {
 	defer leave()
 	c.stopBusyLife()
 	defer func() { c.stopBusyLife = s.showLifeWhileBusy(c) }()
-	// Only a client that takes signs of life can tell a longer wait than it has asked for from a fault.
-	if hold > asked && c.Header.Get(client.LifeHeader) != "" {
-		c.response.WriteHeader(http.StatusProcessing)
-		defer c.showLifeEvery(heldLifeInterval)()
-		asked = hold
+	longer := hold - asked
+	if c.Header.Get(client.LifeHeader) == "" { // without signs of life, it cannot tell a longer wait than it has asked for from a fault
+		longer = 0
 	}
 	for timeout := time.After(asked); reports > 0; {
 		select {
@@ -110,7 +107,12 @@ func (s *server) awaitEnd(c *call, asked time.Duration) error {
 				return err
 			}
 		case <-timeout:
-			reports = 0
+			if longer <= 0 {
+				reports = 0
+				break
+			}
+			defer c.showLifeWhileHeld(hold)()
+			timeout, longer = time.After(longer), 0
 		case <-c.Context().Done():
 			return c.Context().Err()
 		}
