@@ -215,19 +215,16 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if c.ledger.Err() != nil {
 		return nil
 	}
-	if outcome.Repeated { // it did nothing, so nothing may follow from what it asked for
-		command = &schema.Command{Op: &schema.Command_Note{}}
-	}
 	c.followObjects(outcome)
-	if command.GetSweep() {
+	if outcome.Swept {
 		c.sweptAt = c.ticks
 	}
 	c.publish()
-	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
-		c.added.forget(name)
+	if outcome.RevokedGateway != "" {
+		c.added.forget(outcome.RevokedGateway)
 	}
 	if c.reign != nil && c.ledger.Pool().Epoch == epoch {
-		c.reign.observe(command, outcome)
+		c.reign.observe(outcome)
 	}
 	if c.leading && (c.ledger.Pool().Epoch != epoch || c.ledger.RulesVersion() != version) {
 		c.beginReign() // a new epoch voids the old secret's tickets, and a dispatcher sees one version all its life
@@ -240,10 +237,10 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 			c.config.OnChange(set)
 		}
 	}
-	if compare, asked := command.Op.(*schema.Command_Compare); asked {
+	if outcome.Compare != nil {
 		// A digest reads old records that nobody else may need. Damage there only costs it its say, and the store is mended as for any failed read.
 		var digest uint64
-		if ledger.Reading(func() { digest = c.ledger.Digest(compare.Compare) }) == nil {
+		if ledger.Reading(func() { digest = c.ledger.Digest(*outcome.Compare) }) == nil {
 			return replica.Digest(digest)
 		}
 	}

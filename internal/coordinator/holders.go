@@ -138,9 +138,9 @@ func (r *valueFetcher) bestCopy(at place) *heldValue {
 }
 
 // followValues acts on a command that the ledger has applied.
-func (r *valueFetcher) followValues(command *schema.Command, outcome ledger.Outcome) {
-	for _, vote := range command.GetVotes().GetVotes() {
-		if vote.ValueLater && outcome.Err == nil && r.ledger.AwaitsValue(vote) {
+func (r *valueFetcher) followValues(outcome ledger.Outcome) {
+	for _, vote := range outcome.Votes {
+		if vote.ValueLater && r.ledger.AwaitsValue(vote) {
 			r.hold(vote)
 		}
 	}

@@ -108,7 +108,7 @@ func (r *reign) start() {
 	}
 }
 
-func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
+func (r *reign) observe(outcome ledger.Outcome) {
 	r.dispatcher.Observe(r.config.Uptime(), outcome)
 	for _, j := range outcome.Changed {
 		r.trackSealing(j, !j.Blank() || r.sealerOf[j.ID()] != nil)
@@ -121,10 +121,8 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 		}
 	}
 	r.pressSealers(outcome)
-	r.followValues(command, outcome)
-	if outcome.Err == nil {
-		r.applyToSessions(command, outcome)
-	}
+	r.followValues(outcome)
+	r.applyToSessions(outcome)
 }
 
 // An outbox turns the dispatcher's decisions into frames and proposals.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -72,29 +71,28 @@ func newSessionTable(t *tenure, onAttach func(*session)) sessionTable {
 }
 
 // applyToSessions is for a command that the ledger has carried out.
-func (t *sessionTable) applyToSessions(command *schema.Command, outcome ledger.Outcome) {
-	switch op := command.Op.(type) {
-	case *schema.Command_Ban:
-		if op.Ban.Banned {
-			t.shutOut(t.ledger.Worker(outcome.Worker))
-		}
-	case *schema.Command_Leave:
+func (t *sessionTable) applyToSessions(outcome ledger.Outcome) {
+	switch {
+	case outcome.Repeated:
+	case outcome.Dismissed && !outcome.Left:
+		t.shutOut(t.ledger.Worker(outcome.Worker))
+	case outcome.Left:
 		// If the machine that left was a copy, the first one connects again, and so comes back.
 		if s := t.sessionOf(outcome.Worker); s != nil {
 			t.refuse(s, wire.Refusal_REASON_BUSY, "a copy of this machine has left the pool")
 		}
-	case *schema.Command_Confirm:
+	case outcome.Confirmed:
 		// The dispatcher learns a machine's group as it attaches.
 		if s := t.sessionOf(outcome.Worker); s != nil {
 			t.refuse(s, wire.Refusal_REASON_BUSY, "an operator has confirmed this machine, so it connects again")
 		}
-	case *schema.Command_Halt:
+	case outcome.Halted:
 		for _, s := range t.sessions {
 			if s != nil {
 				t.refuseIfHalted(s)
 			}
 		}
-	case *schema.Command_OldestAgent, *schema.Command_HeartbeatMs:
+	case outcome.AgentTerms:
 		for _, s := range t.sessions {
 			if s != nil && !t.refuseIfTooOld(s) {
 				t.welcome(s)

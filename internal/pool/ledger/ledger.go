@@ -77,6 +77,16 @@ type Outcome struct {
 	Votes []*schema.Vote
 	// Dismissed says that Worker was banned, or has left.
 	Dismissed bool
+	// Left says that Worker has left, and Confirmed that an operator has given it back its rights.
+	Left, Confirmed bool
+	// Halted says that the pool was halted, and AgentTerms that the heartbeat or the oldest agent was set.
+	Halted, AgentTerms bool
+	// RevokedGateway is the name of one that was revoked.
+	RevokedGateway string
+	// Swept says that it was time to age the unused files. Err says whether that was refused.
+	Swept bool
+	// Compare, if not nil, asks for a digest of the records that the number picks.
+	Compare *uint64
 	// OpenedSet says that Job is a set which was opened, or opened again.
 	OpenedSet bool
 	// Raised is the screening job or the set that a seal was asked for.
@@ -93,13 +103,30 @@ type Outcome struct {
 	changedToken bool
 }
 
-// conclude adds what follows from the command and its error alone, so that the dispatcher need read no command.
+// conclude adds what follows from the command and its error alone, so that no observer need read a command.
 func (o *Outcome) conclude(command *schema.Command, err error) {
 	o.Err, o.Date = err, command.Time
 	o.OpenedSet, o.Raised, o.Recounted = command.GetOpenSet() != nil, command.GetSeal(), command.GetRecount()
 	o.Checked, o.Recall = command.GetChecked(), command.GetRecall()
-	if err == nil {
-		o.Votes, o.Dismissed = command.GetVotes().GetVotes(), command.GetBan().GetBanned() || command.GetLeave() != nil
+	if o.Swept = command.GetSweep(); err != nil {
+		return
+	}
+	o.Votes, o.Left = command.GetVotes().GetVotes(), command.GetLeave() != nil
+	o.Dismissed = o.Left || command.GetBan().GetBanned()
+	if o.Repeated {
+		return
+	}
+	switch op := command.Op.(type) {
+	case *schema.Command_Confirm:
+		o.Confirmed = true
+	case *schema.Command_Halt:
+		o.Halted = true
+	case *schema.Command_OldestAgent, *schema.Command_HeartbeatMs:
+		o.AgentTerms = true
+	case *schema.Command_RevokeGateway:
+		o.RevokedGateway = op.RevokeGateway
+	case *schema.Command_Compare:
+		o.Compare = &op.Compare
 	}
 }
 
