@@ -61,6 +61,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
 	if scenario.SmallJobs > 0 {
 		flags.IntVar(&scenario.SmallJobs, "jobs", scenario.SmallJobs, "jobs to run, a hundred at a time")
+		flags.IntVar(&scenario.Waiters, "waiters", 0, "then measure so many clients that wait for a job")
 	} else {
 		flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -49,8 +52,47 @@ func studyJobs(ctx context.Context, s Scenario, setup Setup) (Result, error) {
 			o.note("coordinators' CPU ms a job", 1e3*load.Cores[launch.Coordinator]/perSecond)
 			o.note("gateways' CPU ms a job", 1e3*load.Cores[launch.Gateway]/perSecond)
 		}
-		return nil
+		if o.rig.Pool == nil || s.Waiters == 0 {
+			return nil
+		}
+		return o.watchWaiters(ctx)
 	})
+}
+
+// watchWaiters has clients wait for paused jobs, and takes off what the idle pool costs.
+func (o observer) watchWaiters(ctx context.Context) error {
+	const settling, measuring = 10 * time.Second, 20 * time.Second
+	jobs := make([]client.Job, len(o.analysts))
+	for i, analyst := range o.analysts {
+		job, err := submit(ctx, analyst, o.file(o.scenario.job(fmt.Sprint("awaited-", i), contract.MaxShards)))
+		if err == nil {
+			jobs[i], err = analyst.Change(ctx, job.ID, client.Change{Paused: new(true)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	cores := func(span time.Duration) float64 {
+		_ = sleep(ctx, settling) // the caller returns its error
+		watch := o.rig.watchServers()
+		_ = sleep(ctx, span)
+		return watch().Cores[launch.Coordinator]
+	}
+	idle := cores(measuring / 2)
+	waiting, stop := context.WithCancel(ctx)
+	var waiters errgroup.Group
+	for i := range o.scenario.Waiters {
+		waiters.Go(func() error {
+			_, err := o.analysts[i%len(jobs)].Wait(waiting, jobs[i%len(jobs)].ID, nil)
+			if waiting.Err() != nil {
+				return nil
+			}
+			return cmp.Or(err, errors.New("a paused job has ended"))
+		})
+	}
+	o.note("coordinators' CPU µs a second for a waiting client", 1e6*(cores(measuring)-idle)/float64(o.scenario.Waiters))
+	stop()
+	return cmp.Or(waiters.Wait(), ctx.Err())
 }
 
 func (o observer) runJobs(ctx context.Context, name string, count int, shards uint64) error {
