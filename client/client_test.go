@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -263,6 +264,22 @@ func TestWaitRidesOutWhatOtherCallsGiveUpOn(t *testing.T) {
 	})
 	if want := []string{"the pool is unavailable; still trying", "halted", ""}; err != nil || job.State != client.Sealed || !slices.Equal(notes, want) {
 		t.Fatalf("got %v, %v, and the notes %q", job.State, err, notes)
+	}
+}
+
+func TestWaitTakesOneRequestIfItIsToldHowLongTheSilenceMayBe(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	var requests atomic.Int32
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		w.Header().Set(client.NextLifeHeader, "6")
+		w.WriteHeader(http.StatusProcessing)
+		time.Sleep(3 * time.Second) // which would otherwise pass for a frozen gateway
+		answer(http.StatusOK, json.RawMessage(`{"job": "1", "state": "sealed", "outputs": {"sum": [[7]]}}`))(w, r)
+	})
+	if job, err := must(client.New(config)).Wait(t.Context(), "1", nil); err != nil || len(job.Outputs) != 1 || requests.Load() != 1 {
+		t.Errorf("after %d requests it gave %+v, %v", requests.Load(), job, err)
 	}
 }
 

@@ -19,7 +19,9 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
+	"github.com/tidepool-compute/tidepool/internal/opinion"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
@@ -46,7 +48,7 @@ type Options struct {
 type server struct {
 	Options
 	node        *coordinator.Coordinator
-	others      *coordinator.SecondOpinions
+	others      *opinion.Panel[ledger.Gist]
 	files       files.Store
 	parts       *files.Parts
 	limits      *limits

@@ -53,7 +53,7 @@ func (s *server) checkSeals(recalled ...recollection) error {
 
 // checkGists may wait a second for a slow follower, so its caller must not keep a turn to look.
 func (s *server) checkGists(gists []ledger.Gist) error {
-	if !s.others.Contradict(gists) {
+	if !s.others.Contradicts(gists) {
 		return nil
 	}
 	// A set's totals do not show which of its jobs differs, and the coordinators must compare that one.
@@ -67,6 +67,6 @@ func (s *server) checkGists(gists []ledger.Gist) error {
 		}
 		return nil
 	})
-	s.others.Contradict(ofMembers)
+	s.others.Contradicts(ofMembers)
 	return errContradicted
 }

@@ -113,3 +113,19 @@ func TestAWaiterForASetIsWokenByItsEndAloneAndOnlyThenGetsItsJobs(t *testing.T) 
 		t.Errorf("at the end: woken is %v, and %d jobs are listed", woken(), listed())
 	}
 }
+
+func TestAHeldClientIsToldWhenItsNextSignOfLifeIsDueOnlyIfItHeedsThat(t *testing.T) {
+	for _, test := range []struct {
+		life string
+		hold time.Duration
+		told string
+	}{{"yes", longestHold, ""}, {client.LifeAsTold, time.Second, "1.2"}, {client.LifeAsTold, 12 * time.Second, "3.6"}, {client.LifeAsTold, longestHold, "6"}} {
+		response := httptest.NewRecorder()
+		c := &call{Request: &http.Request{Header: http.Header{client.LifeHeader: {test.life}}}, response: response}
+		c.showLifeWhileHeld(test.hold)()
+		sign := response.Result()
+		if sign.Body.Close(); sign.StatusCode != http.StatusProcessing || sign.Header.Get(client.NextLifeHeader) != test.told || len(response.Header()) > 0 {
+			t.Errorf("%+v gave %d with %v, and left %v", test, sign.StatusCode, sign.Header, response.Header())
+		}
+	}
+}
