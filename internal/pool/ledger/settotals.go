@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"fmt"
-	"reflect"
+	"maps"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -206,7 +206,7 @@ func (book *jobBook) checkTotals() error {
 		}
 		kept, fresh := s.totals.SetTotals, s.addUp().SetTotals
 		lists := func(t SetTotals) []*Job { return slices.Concat(t.Running, t.EarlierRunning, t.Failed, t.Disputed) }
-		if kept.gistSum() != fresh.gistSum() || !reflect.DeepEqual(kept.byEnd, fresh.byEnd) || !slices.Equal(lists(kept), lists(fresh)) {
+		if kept.gistSum() != fresh.gistSum() || !maps.Equal(kept.byEnd, fresh.byEnd) || !slices.Equal(lists(kept), lists(fresh)) {
 			return fmt.Errorf("%s keeps the totals %+v, but has %+v", s.name(), kept, fresh)
 		}
 	}
