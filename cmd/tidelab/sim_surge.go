@@ -23,6 +23,7 @@ func newSimSurgeCommand() *cobra.Command {
 		Example: "  tidelab sim surge --agents 4000 --rush 2m",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			surge.OnPart = func(p fleetsim.SurgePart) { fmt.Fprintf(cmd.ErrOrStderr(), "%s: %.1f%% busy\n", p.Name, 100*p.Busy) }
 			report, err := surge.Watch(cmd.Context(), seed)
 			if err != nil {
 				return err
@@ -45,5 +46,6 @@ func printSimSurge(w io.Writer, r fleetsim.SurgeReport) {
 		fmt.Fprintf(table, "%s\t%.1f%%\t%.0f\t%.1f\t%.2f\t%.1f s\n", p.Name, 100*p.Busy, p.VotesPerSecond, p.ShardsPerVote, p.OfferedPerShard, p.QueueSeconds)
 	}
 	table.Flush()
+	fmt.Fprintf(w, "after the leader's death, votes were taken again in %.1f s, and at 90%% of their former rate in %.1f s; %.1f s of the fleet's time were lost\n", r.StandstillSeconds, r.RecoverySeconds, r.LostSeconds)
 	fmt.Fprintf(w, "%d large jobs ended, and %d jobs were wrong; the last 1%% of a large job took %.0f s, and a small job %.1f s (medians)\n", r.Jobs, r.Wrong, r.TailSeconds, r.SmallSeconds)
 }

@@ -81,7 +81,7 @@ func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []fi
 		findings = findings[countFindings(part.Events):]
 	}
 	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
-		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})
+		take(&wire.FromGateway{Term: frame.Term, QueuedMs: frame.QueuedMs, Events: frame.Events[:eventsAtOnce]})
 	}
 	take(frame)
 }

@@ -24,6 +24,7 @@ type Link struct {
 	sessions   map[uint64]*session
 	announced  map[uint64]*wire.Job
 	references references
+	delay      delayMeter
 }
 
 // OpenLink adds a gateway. wake is called whenever there comes to be something
@@ -149,6 +150,7 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 	if r == nil || l.closed || frame.Term != r.term {
 		return
 	}
+	l.delay.note(c.config.Uptime(), frame.QueuedMs)
 	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {
 		if event.Attach != nil {
 			r.open(l, event, findings[0].handover)

@@ -49,11 +49,11 @@ type reign struct {
 	ballotBox
 
 	lastReport time.Duration
-	// It adopts leases once the reports have ended, and then starts.
-	reportsEnded, started bool
-	lastSweep             time.Duration
-	comparison            comparison
-	watch                 watch
+	started    bool
+	logDelay   logMeter
+	lastSweep  time.Duration
+	comparison comparison
+	watch      watch
 }
 
 func newReign(c *Core) *reign {
@@ -73,10 +73,11 @@ func newReign(c *Core) *reign {
 
 func (r *reign) tick() {
 	longest := longestReports * time.Duration(1+r.ledger.WorkerCount()/reportsOf)
-	if now := r.config.Uptime(); !r.started && (r.reportsEnded || now-r.lastReport >= reportPatience || now-r.began >= longest) {
+	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longest) {
 		r.start()
 	}
 	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start
+	r.dispatcher.SetBehind(r.logDelay.isBehind(now, r.loggedBytes, r.uncommittedBytes) || mostAgentsAreBehind(now, r.links))
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
 	r.reviewHolders(now)
@@ -102,10 +103,8 @@ func (r *reign) noteReport(l *Link, frame *wire.FromGateway) {
 }
 
 func (r *reign) start() {
-	r.reportsEnded = true
-	if r.started = r.dispatcher.AdoptSome(r.config.Uptime()); r.started {
-		r.dispatcher.Start(r.config.Uptime())
-	}
+	r.started = true
+	r.dispatcher.Start(r.config.Uptime())
 }
 
 func (r *reign) observe(outcome ledger.Outcome) {

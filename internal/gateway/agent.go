@@ -154,6 +154,7 @@ func (g *Gateway) pass(s *session, event *wire.Event, cost int) (debt time.Durat
 	for _, block := range event.Released {
 		delete(s.held, block.Key())
 	}
+	g.noteAnswers(s, event.Answers)
 	// The next Welcome makes the agent send them again.
 	if g.leader == nil || s.welcomedBy != g.leader {
 		event.Answers, event.Progress, event.Pieces = nil, nil, nil

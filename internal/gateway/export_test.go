@@ -17,6 +17,8 @@ func (g *Gateway) LongHellos() int {
 
 func (g *Gateway) SetRequests(most int) { g.limits.requests = most }
 
+func (g *Gateway) SetRollCallWindow(replies int) { g.limits.rollCallWindow = replies }
+
 func (g *Gateway) SetStalls(read, write time.Duration) {
 	g.limits.readStall, g.limits.writeStall = read, write
 }
@@ -39,3 +41,9 @@ func (g *Gateway) SetUpstream(answer http.RoundTripper) { g.upstream.RegisterPro
 func (g *Gateway) ConfirmLeader() { g.confirmLeader() }
 
 func (g *Gateway) KnownCoordinators() []string { return g.pool.Addresses() }
+
+func (g *Gateway) HasSession(id uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.sessions[id] != nil
+}

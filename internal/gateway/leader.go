@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +39,7 @@ type leader struct {
 	filled                 *sync.Cond
 	drained                *sync.Cond
 	depot                  depot
+	rollCall               rollCall
 }
 
 // chooseLeader follows the coordinator that leads in the highest term. The caller holds g.mu.
@@ -88,18 +88,15 @@ func (g *Gateway) follow(l *link) {
 	ld.depot.parcels = map[uint64][]byte{}
 	g.leader = ld
 	clear(g.deletions.known) // a restore may have brought those jobs back
-	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
-	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {
-		g.report(g.sessions[id].attachEvent())
-	}
-	ld.batch().Reported = true
+	g.beginRollCall()
 	go g.feed(ld)
 }
 
 // batch returns the one that is being filled. The caller holds Gateway.mu.
 func (ld *leader) batch() *wire.FromGateway {
 	if len(ld.queue) == 0 || ld.lastBytes >= batchBytes {
-		ld.queue, ld.lastBytes = append(ld.queue, &wire.FromGateway{Term: ld.term}), 0
+		ld.queue, ld.lastBytes = append(ld.queue, &wire.FromGateway{Term: ld.term, QueuedMs: uint64(uptime().Milliseconds()) + 1}), 0
+		ld.filled.Signal()
 	}
 	return ld.queue[len(ld.queue)-1]
 }
@@ -109,7 +106,6 @@ func (g *Gateway) report(event *wire.Event) {
 	if ld := g.leader; ld != nil {
 		batch, size := ld.batch(), event.SizeVT()
 		batch.Events, ld.queuedBytes, ld.lastBytes = append(batch.Events, event), ld.queuedBytes+size, ld.lastBytes+size
-		ld.filled.Signal()
 	}
 }
 

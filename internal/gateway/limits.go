@@ -11,6 +11,8 @@ type limits struct {
 	requests int
 	// cachedDownloads bounds the files and sockets that offices' caches keep open.
 	cachedDownloads int
+	// rollCallWindow is how many replies a new leader may always owe before the gateway introduces no more agents.
+	rollCallWindow int
 	// readStall ends an upload that has stopped.
 	readStall time.Duration
 	// writeStall ends a download that has stopped. It is long, since megabytes
@@ -24,6 +26,7 @@ func newLimits() limits {
 		longHelloTime:   2 * time.Second,
 		requests:        2048,
 		cachedDownloads: 4096,
+		rollCallWindow:  512,
 		readStall:       30 * time.Second,
 		writeStall:      5 * time.Minute,
 	}

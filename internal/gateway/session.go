@@ -37,18 +37,22 @@ type session struct {
 	hello *wire.Hello // without held; replaced, never changed
 	token string      // for blobs; empty until the first Welcome
 	// refused is set before the leader's frame that refuses it is acted on, as that may bring a new secret too.
-	refused    bool
-	welcomedBy *leader
-	held       map[wire.BlockKey]heldLease
-	leases     uint64          // how many it has had
-	jobs       map[uint64]*job // those that it has been sent
-	allowance  allowance
-	downloads  int
+	refused bool
+	// It was last introduced to introducedTo, which has yet to reply while awaitsReply is set.
+	introducedTo, welcomedBy *leader
+	awaitsReply              bool
+	held                     map[wire.BlockKey]heldLease
+	leases                   uint64          // how many it has had
+	jobs                     map[uint64]*job // those that it has been sent
+	allowance                allowance
+	downloads                int
 }
 
 type heldLease struct {
 	lease *wire.Lease
 	order uint64
+	// answered says that the agent has sent its answer, to this leader or to an earlier one.
+	answered bool
 }
 
 func (e ending) Error() string { return string(e) }
@@ -99,7 +103,7 @@ func (g *Gateway) attach(s *session, hello *wire.Hello) {
 		s.hold(lease)
 	}
 	g.sessions[s.id] = s
-	g.report(s.attachEvent())
+	g.joinRollCall(s)
 }
 
 func (g *Gateway) detach(s *session) {
@@ -111,6 +115,7 @@ func (g *Gateway) detach(s *session) {
 		delete(j.told, s)
 	}
 	g.report(&wire.Event{Session: s.id, Detach: true})
+	g.noteReply(s)
 }
 
 // deliver notes what a frame from the leader changes, completes it, and sends
@@ -138,6 +143,9 @@ func (g *Gateway) deliver(s *session, frame *wire.ToAgent) {
 	if frame.Refusal != nil {
 		delete(g.byToken, s.token)
 		s.welcomedBy = nil
+	}
+	if frame.Welcome != nil || frame.Refusal != nil {
+		g.noteReply(s)
 	}
 	s.send(frame)
 }

@@ -34,10 +34,12 @@ type FromGateway struct {
 	// The leadership that these events are meant for. Others ignore them.
 	Term   uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	// Every agent that the gateway had when it learnt of this term is attached.
+	// Every agent that the gateway had when it learnt of this term is attached. Answers may come sooner.
 	Reported bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
 	// In each heartbeat, to every coordinator.
-	Pulse         *Pulse `protobuf:"bytes,900,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Pulse *Pulse `protobuf:"bytes,900,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// When the first of these events came, on the gateway's own monotonic clock. Release 0.7.0 leaves it zero.
+	QueuedMs      uint64 `protobuf:"varint,1200,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *FromGateway) GetPulse() *Pulse {
 		return x.Pulse
 	}
 	return nil
+}
+
+func (x *FromGateway) GetQueuedMs() uint64 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
 }
 
 type Pulse struct {
@@ -577,12 +586,13 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"\xa0\x01\n" +
+	"link.proto\x12\rtidepool.wire\x1a\vagent.proto\"\xbe\x01\n" +
 	"\vFromGateway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.tidepool.wire.EventR\x06events\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\bR\breported\x12+\n" +
-	"\x05pulse\x18\x84\a \x01(\v2\x14.tidepool.wire.PulseR\x05pulseJ\x06\b\xc0\x02\x10\xc1\x02\":\n" +
+	"\x05pulse\x18\x84\a \x01(\v2\x14.tidepool.wire.PulseR\x05pulse\x12\x1c\n" +
+	"\tqueued_ms\x18\xb0\t \x01(\x04R\bqueuedMsJ\x06\b\xc0\x02\x10\xc1\x02\":\n" +
 	"\x05Pulse\x12\x17\n" +
 	"\aecho_ms\x18\x01 \x01(\x04R\x06echoMs\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xe2\x02\n" +

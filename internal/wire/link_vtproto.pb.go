@@ -50,6 +50,13 @@ func (m *FromGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Pulse != nil {
 		size, err := m.Pulse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -603,6 +610,9 @@ func (m *FromGateway) SizeVT() (n int) {
 		l = m.Pulse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -935,6 +945,25 @@ func (m *FromGateway) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2350,6 +2379,25 @@ func (m *FromGateway) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,7 @@ func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil,
 // tell hands the leader an event of a machine's connection.
 func (l *leader) tell(m *machine, event *wire.Event) {
 	event.Session = uint64(m.id)<<32 | uint64(m.session)
-	l.gathered = append(l.gathered, event)
+	l.gathered, l.gatheredAt = append(l.gathered, event), append(l.gatheredAt, l.sim.now)
 	if gather := l.sim.config.Delays.Gather; gather == 0 || !l.sim.begun {
 		l.sendFrame()
 	} else if len(l.gathered) == 1 {
@@ -41,14 +41,24 @@ const eventsInStep = 256
 func (l *leader) takeFrame() (votes int) {
 	frame := &wire.FromGateway{Term: l.term, Events: l.gathered}
 	l.gathered = nil
+	if len(frame.Events) > 0 {
+		frame.QueuedMs = uint64(l.gatheredAt[0].Milliseconds()) + 1
+	}
 	if most := l.eventsInTurn(); l.sim.config.Delays.Vote > 0 && len(frame.Events) > most {
 		frame.Events, l.gathered = frame.Events[:most], frame.Events[most:]
 	}
+	l.gatheredAt = l.gatheredAt[len(frame.Events):]
+	meetings := 0
 	for _, event := range frame.Events {
-		votes += len(event.Answers)
+		if votes += len(event.Answers); event.Attach != nil {
+			meetings += 1 + len(event.Attach.Held)
+		}
 	}
+	votes += 2 * meetings / meetingsPerVote // a turn is charged half of each vote's time
 	for part := range slices.Chunk(frame.Events, eventsInStep) {
-		l.step("receive", func() { l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Events: part}) })
+		l.step("receive", func() {
+			l.core.Receive(l.link, &wire.FromGateway{Term: l.term, QueuedMs: frame.QueuedMs, Events: part})
+		})
 		l.flush()
 	}
 	l.turns.frameWaits = false
@@ -118,6 +128,13 @@ func (l *leader) flush() {
 func (l *leader) deliver(all *wire.ToGateway) {
 	for _, delivery := range all.GetDeliveries() {
 		m, frame := l.sim.machine(ledger.WorkerID(delivery.Session>>32)), delivery.Frame
+		if term := l.term; m.awaitsWelcome && (frame.Welcome != nil || frame.Refusal != nil) {
+			l.sim.After(l.sim.config.Delays.RoundTrip/2, func() {
+				if l.term == term && m.awaitsWelcome {
+					l.noteWelcome(m)
+				}
+			})
+		}
 		if frame.Refusal != nil && l.core.Ledger().Worker(m.id).Banned() {
 			l.sim.vacate(m.seat)
 			continue

@@ -38,12 +38,14 @@ type leader struct {
 	// requests wait for a leader. Analysts and agents repeat theirs until they are in the log.
 	requests []request
 	running  []*Job
-	// gathered are the events of the gateway's next frame.
-	gathered []*wire.Event
+	// gathered are the events of the gateway's next frame, and gatheredAt their times.
+	gathered   []*wire.Event
+	gatheredAt []time.Duration
 	// storing is the real time that the store has taken, which a real leader spends outside its lock.
-	storing time.Duration
-	turns   turns
-	servers mapServers
+	storing  time.Duration
+	turns    turns
+	rollCall rollCall
+	servers  mapServers
 
 	watcher   trust.Watcher
 	oversight *oversight
@@ -176,7 +178,7 @@ func (s *Sim) FailOver() {
 	}
 	l.core.Follow()
 	l.core.CloseLink(l.link)
-	l.link, l.term, l.gathered = nil, l.term+1, nil
+	l.link, l.term, l.gathered, l.gatheredAt, l.rollCall = nil, l.term+1, nil, nil, rollCall{}
 	for l.uncommitted.peek() != nil {
 		if e := l.uncommitted.pop(); e.done != nil {
 			e.done(nil, replica.ErrUnknown)
@@ -201,6 +203,10 @@ func (l *leader) takeOver() {
 	for _, r := range requests {
 		l.request(r.command, r.then)
 	}
+	if s.config.Delays.Vote > 0 {
+		l.beginRollCall()
+		return
+	}
 	l.reattach()
 	l.report()
 }
@@ -209,7 +215,7 @@ func (l *leader) takeOver() {
 func (l *leader) reattach() {
 	l.watchDraws()
 	for _, m := range l.sim.machines {
-		m.attached, m.inbox = false, nil
+		m.attached, m.awaitsWelcome, m.inbox = false, false, nil
 		if !m.silent && l.core.Ledger().Worker(m.id) != nil {
 			m.connect()
 		}

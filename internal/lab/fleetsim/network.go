@@ -33,7 +33,14 @@ type message struct {
 	run     *run // that an answer is for
 }
 
-func (m *machine) answer(r *run) { m.send(answerMessage, r.Lease, r) }
+func (m *machine) answer(r *run) {
+	if l := m.sim.leader; l != nil && l.rollCall.isUnderWay {
+		l.introduce(m)
+	}
+	if !m.awaitsWelcome {
+		m.send(answerMessage, r.Lease, r)
+	}
+}
 
 func (m *machine) send(kind messageKind, lease dispatch.Lease, r *run) {
 	if s := m.sim; m.attached {

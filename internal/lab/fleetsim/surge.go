@@ -17,7 +17,7 @@ import (
 // A Surge is the model of [fleet.Surge]. Analysts keep large jobs running while newcomers make the fleet ten times as large, and then the leader dies.
 //
 // A smaller fleet stands for the whole one. Its leader is as much slower, and is told to plan for as many fewer votes, so it needs the same blocks.
-// The model charges the leader for votes and for looks at leases. It leaves out sockets, Raft, values, and the time to enrol and attach agents.
+// The model charges the leader for votes, for looks at leases, and for meeting agents and their leases. It leaves out sockets, Raft, values, and the time to enrol agents.
 type Surge struct {
 	Agents int
 	// Rush is how long the newcomers take to join.
@@ -25,6 +25,8 @@ type Surge struct {
 	// VoteTime is the leader's time for a vote, and Tuning its tuning, both at the full size.
 	VoteTime time.Duration
 	Tuning   dispatch.Tuning
+	// OnPart, if set, is told of each part as it ends.
+	OnPart func(SurgePart)
 }
 
 // A SurgeReport has its rates at the full size.
@@ -36,6 +38,11 @@ type SurgeReport struct {
 	TailSeconds float64 `json:"tail_seconds"`
 	// SmallSeconds is the median time of the small jobs that visitors sent to the whole fleet.
 	SmallSeconds float64 `json:"small_seconds"`
+	// From the leader's death, the time until a vote was committed, and until a second had nine tenths of the former votes.
+	StandstillSeconds float64 `json:"standstill_seconds"`
+	RecoverySeconds   float64 `json:"recovery_seconds"`
+	// LostSeconds is the whole fleet's time by which it has been less busy since then.
+	LostSeconds float64 `json:"lost_seconds"`
 }
 
 // A SurgePart is one span of a surge.
@@ -56,6 +63,8 @@ const (
 	// A smaller fleet has smaller jobs, so that they take as long. But a block is at most a page, which is a 4,096th
 	// of its job. So a job keeps leastSurgeShards, and there are fewer analysts instead.
 	leastSurgeShards = 270_000
+	// Fleets of over hugeFleet agents have a [Config.ShardsAtOnce].
+	hugeFleet, hugeFleetAtOnce = 50_000, 6
 	// The whole fleet is watched for wholeFleetTakes, and then for two spans after the leader's death.
 	wholeFleetTakes, deathTakes, aftermathTakes = 5 * time.Minute, 15 * time.Second, 2 * time.Minute
 )
@@ -73,6 +82,9 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 	config.Tuning.VotesPerSecond *= share
 	delays := &config.Delays
 	delays.Vote, delays.Tick, delays.RoundTrip, delays.Gather = scale(u.VoteTime, 1/share), coordinator.TickInterval, 50*time.Millisecond, 5*time.Millisecond
+	if u.Agents > hugeFleet {
+		config.ShardsAtOnce = hugeFleetAtOnce
+	}
 	s := New(config)
 
 	shards := max(uint64(share*float64(full.Shards)), leastSurgeShards)
@@ -90,8 +102,12 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 		keepAsking(fmt.Sprint("analyst", i), shards*(i+1)/analysts)
 	}
 
-	watch := func(name string, span time.Duration) {
-		report.Parts = append(report.Parts, s.watchSurgePart(name, span, share))
+	watch := func(name string, span time.Duration) SurgePart {
+		part := s.watchSurgePart(name, span, share)
+		if report.Parts = append(report.Parts, part); u.OnPart != nil {
+			u.OnPart(part)
+		}
+		return part
 	}
 	watch("first fleet", config.Fleet.Rush.After.Duration)
 	watch("rush", u.Rush)
@@ -100,10 +116,11 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 			small = append(small, s.Submit(Order{Analyst: fmt.Sprint("visitor", len(small)), Shards: visitorShards}))
 		})
 	}
-	watch("whole fleet", wholeFleetTakes)
+	whole := watch("whole fleet", wholeFleetTakes)
 	s.FailOver()
-	watch("leader dies", deathTakes)
-	watch("aftermath", aftermathTakes)
+	s.timeRecovery(&report, whole.VotesPerSecond*share)
+	report.LostSeconds = (whole.Busy - watch("leader dies", deathTakes).Busy) * deathTakes.Seconds()
+	report.LostSeconds += (whole.Busy - watch("aftermath", aftermathTakes).Busy) * aftermathTakes.Seconds()
 
 	isOver = true
 	for _, j := range s.jobs {
@@ -117,6 +134,23 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 	report.Jobs, report.SmallSeconds = len(large), medianSeconds(small, (*Job).Took)
 	report.TailSeconds = medianSeconds(large, func(j *Job) time.Duration { return j.Ended - j.Nearly })
 	return report, nil
+}
+
+// timeRecovery counts the committed votes ten times a second, from the leader's death until they are back.
+func (s *Sim) timeRecovery(report *SurgeReport, formerVotesPerSecond float64) {
+	const looksPerSecond = 10
+	died, counts := s.now, []int{s.leader.votes}
+	var look func()
+	look = func() {
+		votes, since := s.leader.votes, (s.now - died).Seconds()
+		if report.RecoverySeconds = since; counts[len(counts)-1] == counts[0] {
+			report.StandstillSeconds = since
+		}
+		if counts = append(counts, votes); float64(votes-counts[max(len(counts)-1-looksPerSecond, 0)]) < 0.9*formerVotesPerSecond {
+			s.After(time.Second/looksPerSecond, look)
+		}
+	}
+	s.After(time.Second/looksPerSecond, look)
 }
 
 func medianSeconds(jobs []*Job, of func(*Job) time.Duration) float64 {

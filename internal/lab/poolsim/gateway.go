@@ -143,7 +143,7 @@ func (g *gateway) chooseLeader() {
 
 func (g *gateway) send(frame *wire.FromGateway) {
 	if l := g.leader; l != nil {
-		frame.Term = g.term
+		frame.Term, frame.QueuedMs = g.term, uint64(g.f.s.now.Milliseconds())+1
 		l.up.send(l.p.after, g.f.s.delay()+g.f.load.queueTime(l), func() { l.p.core().Receive(l.far, frame) })
 	}
 }

@@ -2,10 +2,8 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -16,7 +14,7 @@ type claim struct {
 	proof trust.Proof
 }
 
-// reconcile squares the leases that an agent reports with those on record.
+// reconcile squares the leases that an agent reports with those on record, and adopts or cancels each of the others.
 func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	// False claims are cancelled before anything else is sent, since a gateway shows an agent the jobs that it still holds.
 	claims := make([]claim, 0, len(reported))
@@ -36,66 +34,10 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 			d.transmit(l)
 		}
 	}
-	if d.adoption.claimed += len(claims); d.started || d.adoption.claimed <= claimsPerCall {
-		d.settleClaims(a, claims)
-	} else {
-		d.putOff(a, claims)
-	}
-}
-
-// claimsPerCall take 5 to 10 ms.
-const claimsPerCall = 2048
-
-// A large fleet reports a million leases to a new leader, and to adopt those takes seconds. Answers come behind the
-// reports, and need not wait for that. So an agent's leases are adopted when it is first heard from, or else once all have attached.
-type adoption struct {
-	claimed int
-	waiting []ledger.WorkerID
-	claims  [][]claim // by worker id
-}
-
-func (d *Dispatcher) putOff(a *agent, claims []claim) {
-	later := &d.adoption
-	later.claims = append(later.claims, make([][]claim, len(d.agents)-len(later.claims))...)
-	later.claims[a.ID()], later.waiting = claims, append(later.waiting, a.ID())
-	for _, c := range claims {
-		if d.wake(c.Job) != nil {
-			d.out.Keep(c.Job)
-		}
-	}
-}
-
-// AdoptSome goes on adopting the leases that agents have reported, and reports whether none is left. [Dispatcher.Start] adopts all that are.
-func (d *Dispatcher) AdoptSome(now time.Duration) (done bool) {
-	d.now = now.Seconds()
-	defer d.fillWanted()
-	later := &d.adoption
-	for claims := 0; claims < claimsPerCall && len(later.waiting) > 0; later.waiting = later.waiting[1:] {
-		claims += len(later.claims[later.waiting[0]])
-		d.heardFrom(later.waiting[0])
-	}
-	if len(later.waiting) == 0 {
-		later.waiting, later.claims = nil, nil
-	}
-	return later.waiting == nil
-}
-
-func (d *Dispatcher) adoptClaimsOf(id ledger.WorkerID) {
-	if all := d.adoption.claims; int(id) < len(all) && all[id] != nil {
-		claims := all[id]
-		all[id] = nil
-		d.settleClaims(d.agents[id], claims)
-	}
-}
-
-// settleClaims adopts each, or cancels it.
-func (d *Dispatcher) settleClaims(a *agent, claims []claim) {
 	for _, c := range claims {
 		switch known := find(a.held, c.Job, c.Span) != nil || find(a.uncounted, c.Job, c.Span) != nil; {
 		case !known && !d.adopt(a, c):
-			if a.Connected() {
-				d.out.Cancel(a.ID(), c.Job, c.Span)
-			}
+			d.out.Cancel(a.ID(), c.Job, c.Span)
 		case d.workByID[c.Job] != nil:
 			d.out.Keep(c.Job)
 		}

@@ -11,9 +11,10 @@ import (
 //   - It checks only in the time that votes leave.
 //   - Each lease spends one vote of a budget, which fills as fast as the leader can count. While that is spent, no block
 //     of any size is cut. So agents wait for work, and their answers never queue for long.
-//   - While it is short of time or of votes, its blocks grow.
+//   - While it is short of time or of votes, its blocks grow. They shrink only while it has time for twice the votes.
 //
-// journal/one-budget-of-votes.md has the figures.
+// Its time is not its only limit. So it is also told when answers wait for long, whatever the cause. That shuts a gate:
+// no block is cut, and no late lease is rescued, since all only seem late. journal/one-budget-of-votes.md and overload.md have the figures.
 
 const (
 	// Straggler checks may fill the leader's time up to fullShare, and always have leastShare of it.
@@ -22,9 +23,9 @@ const (
 	flatOut, leastRate = 2, 1.0 / 8
 	// The budget is budgetShare of what it can count, so that a queue drains. It holds at most budgetSeconds' worth.
 	budgetShare, budgetSeconds = 0.95, 1
-	// While it is short, blocks double in each doublingSeconds, up to mostDoublings times. That fades only in
-	// shrinkShardTimes, or the leader would be behind again before it knew, but within longestShrink seconds.
-	doublingSeconds, mostDoublings, shrinkShardTimes, longestShrink = 3, 2, 8, 60
+	// While it is short, blocks double in each doublingSeconds, up to mostDoublings times. That fades while votes take under spareShare
+	// of its time. It does so only in shrinkShardTimes, or the leader would be behind again before it knew, but within longestShrink seconds.
+	doublingSeconds, mostDoublings, spareShare, shrinkShardTimes, longestShrink = 3, 2, 0.5, 8, 60
 	// However late a tick is, it catches up on at most longestStride seconds.
 	longestStride = 0.02
 	// All else goes by about the last paceWindow seconds.
@@ -44,9 +45,9 @@ type pace struct {
 	steps, stepLimit float64
 	// yields says that the last tick had no time for straggler checks.
 	yields bool
-	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways,
+	// overloaded says that votes alone take over fullShare, or that the leader is behind. Answers then queue in the gateways,
 	// so a lease that is sent sooner ends no sooner.
-	overloaded bool
+	overloaded, behind bool
 }
 
 func newPace(votesPerSecond float64) pace {
@@ -65,6 +66,9 @@ func (d *Dispatcher) Spent(inTick, besides time.Duration) {
 	}
 }
 
+// SetBehind says whether most answers wait for long before they are counted.
+func (d *Dispatcher) SetBehind(behind bool) { d.pace.behind = behind }
+
 // Steps returns how many leases it has looked at, so that a simulator can charge for them.
 func (d *Dispatcher) Steps() float64 { return d.pace.steps }
 
@@ -72,8 +76,8 @@ func (d *Dispatcher) Steps() float64 { return d.pace.steps }
 func (p *pace) pass(seconds, shardTime float64) {
 	kept := math.Exp(-seconds / paceWindow)
 	p.elapsed, p.onChecks, p.onAllElse = (p.elapsed+seconds)*kept, p.onChecks*kept, p.onAllElse*kept
-	p.yields = p.onChecks > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
-	p.overloaded = p.onAllElse > fullShare*p.elapsed
+	p.yields = p.behind || p.onChecks > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
+	p.overloaded = p.behind || p.onAllElse > fullShare*p.elapsed
 	p.answers *= kept
 	p.resize(seconds, shardTime)
 	p.fillBudget(seconds)
@@ -86,7 +90,7 @@ func (p *pace) pass(seconds, shardTime float64) {
 func (p *pace) resize(seconds, shardTime float64) {
 	if p.overloaded || p.isSpent() {
 		p.doublings = min(p.doublings+seconds/doublingSeconds, mostDoublings)
-	} else {
+	} else if p.onAllElse <= spareShare*p.elapsed {
 		p.doublings *= math.Exp(-seconds / max(paceWindow, min(shrinkShardTimes*shardTime, longestShrink)))
 	}
 }
@@ -105,7 +109,7 @@ func (p *pace) capacity() float64 {
 	return max((p.answers+flatOut*p.planned*max(p.elapsed-busy, 0))/max(p.elapsed, busy), leastRate*p.planned)
 }
 
-func (p *pace) isSpent() bool { return p.budget <= 0 }
+func (p *pace) isSpent() bool { return p.budget <= 0 || p.behind }
 
 // isShort reports whether the leader has lately lacked time or votes.
 func (p *pace) isShort() bool {
@@ -113,9 +117,12 @@ func (p *pace) isShort() bool {
 	return p.overloaded || p.yields || p.doublings > lately
 }
 
+// growth returns how many times as large as planned the blocks should be.
+func (p *pace) growth() float64 { return math.Exp2(p.doublings) }
+
 // votesPerSecond returns the rate that blocks should be sized for now.
-func (p *pace) votesPerSecond() float64 { return p.planned / math.Exp2(p.doublings) }
+func (p *pace) votesPerSecond() float64 { return p.planned / p.growth() }
 
 // spread returns how many times as large the agent's block may be. A block's shards spread over the
 // slots, so it takes little longer for that. But it is harder to place near a job's end.
-func (p *pace) spread(a *agent) float64 { return min(math.Exp2(p.doublings), float64(a.Slots())) }
+func (p *pace) spread(a *agent) float64 { return min(p.growth(), float64(a.Slots())) }

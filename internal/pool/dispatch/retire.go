@@ -60,6 +60,5 @@ func (d *Dispatcher) shed(a *agent) {
 func (d *Dispatcher) heardFrom(id ledger.WorkerID) *agent {
 	a := d.agent(id)
 	d.shed(a)
-	d.adoptClaimsOf(id)
 	return a
 }

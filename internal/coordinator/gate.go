@@ -1,0 +1,59 @@
+package coordinator
+
+import "time"
+
+// A leader can fall behind for many reasons: its lock, its log, its processor, or the links. All of them show as
+// answers that wait. So it watches that wait, and tells its dispatcher to add no work while it is long. journal/overload.md has the figures.
+
+const (
+	// The leader is behind while answers wait for over longestWait, and for behindLingers after the last such.
+	longestWait, behindLingers = time.Second, 250 * time.Millisecond
+	// Two clocks are taken to drift apart by at most one part in clockDrift. That is generous, so that a pause of either is soon forgotten.
+	clockDrift = 20
+)
+
+// A delayMeter finds how long a gateway's events have waited: in its queue, on the link, and for the lock. The two
+// clocks have nothing in common, so it compares each frame's delay with the least of late. A long way then counts as no wait.
+type delayMeter struct {
+	least, notedAt, behindUntil time.Duration
+	hasLeast                    bool
+}
+
+func (m *delayMeter) note(now time.Duration, queuedMs uint64) {
+	if queuedMs == 0 {
+		return
+	}
+	delay := now - time.Duration(queuedMs)*time.Millisecond
+	if m.least += (now - m.notedAt) / clockDrift; !m.hasLeast || delay < m.least {
+		m.least, m.hasLeast = delay, true
+	}
+	if m.notedAt = now; delay-m.least > longestWait {
+		m.behindUntil = now + behindLingers
+	}
+}
+
+// mostAgentsAreBehind lets no one gateway hold up the pool. If that alone is slow, its agents' work should go to others.
+func mostAgentsAreBehind(now time.Duration, links []*Link) bool {
+	lead := 0
+	for _, l := range links {
+		if now < l.delay.behindUntil {
+			lead += len(l.sessions)
+		} else {
+			lead -= len(l.sessions)
+		}
+	}
+	return lead > 0
+}
+
+// A logMeter times the log's last byte until that is committed, and then the byte that is last by then.
+type logMeter struct {
+	awaited uint64
+	since   time.Duration
+}
+
+func (m *logMeter) isBehind(now time.Duration, loggedBytes uint64, uncommittedBytes int) bool {
+	if loggedBytes-uint64(uncommittedBytes) >= m.awaited {
+		m.awaited, m.since = loggedBytes, now
+	}
+	return now-m.since > longestWait
+}
