@@ -86,7 +86,7 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 
 	// A job whose neighbours are all cut has the whole fleet for a moment. It must not be cut as if that would last.
 	agents := max(min(w.outlook.capacity, census.capacity/float64(max(d.total.busy, 1)))/census.meanCapacity, 1)
-	size := a.capacity() / census.meanCapacity
+	size := a.capacity() / census.meanCapacity * d.pace.growth() // a leader that is short cannot afford small agents' small blocks
 	return min(min(shards, proven)*min(size/smallAgent, 1), float64(w.contract.Shards)/agents/blocksPerAgent*min(size, 1))
 }
 

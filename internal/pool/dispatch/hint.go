@@ -13,8 +13,9 @@ import (
 // are worth a copy, and tells agents to expect long shards. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
-	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
-	mostHintedShards, hintLife = 32, 2
+	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives,
+	// since on a busy fleet the scouts wait behind such blocks. The job's own timings count as soon as they are longer.
+	mostHintedShards, hintLife = 64, 64
 	// Scouts of shards that take under leastHint seconds are back so soon that no hint is worth its risk.
 	leastHint = 0.1
 )
@@ -32,14 +33,15 @@ func (w *work) setPrecedent() {
 	w.analyst.precedent = precedent{w.contract.Kernel, w.contract.Inputs, w.job.Order().Set, w.shardSeconds()}
 }
 
-// takeHint prefers the cost of the analyst's last job, if that was of the same study or sweep: it was timed on the fleet itself.
-// Next comes what the analyst has said, and then the cost of a last job that had the same kernel and inputs.
+// takeHint prefers the job's own timings, which a new leader has from the ledger. Next is the cost of the analyst's last job, if that was of the same study or sweep:
+// it was timed on the fleet itself. Then comes what the analyst has said, and last the cost of a last job that had the same kernel and inputs.
 func (w *work) takeHint() {
 	p, order := &w.analyst.precedent, w.job.Order()
 	w.costs.hint = order.ShardSeconds
 	if p.kernel == w.contract.Kernel && (order.Set != 0 && order.Set == p.set || order.ShardSeconds == 0 && slices.Equal(p.inputs, w.contract.Inputs)) {
 		w.costs.hint = p.shardSeconds
 	}
+	w.costs.hint = cmp.Or(w.shardSeconds(), w.costs.hint)
 }
 
 // GuessShardSeconds goes by as little as one answer or a hint, and is zero without either. Agents choose by it whether to keep checkpoints.
@@ -56,7 +58,7 @@ func (d *Dispatcher) hintedRuns(w *work) float64 {
 	if w.costs.hint < leastHint || d.now > w.began+hintLife*(w.costs.hint+latency) {
 		return 0
 	}
-	if runs := d.everyone.census.capacity / w.costs.hint; runs > d.pace.planned {
+	if runs := d.everyone.census.capacity / max(w.costs.hint, w.shardSeconds()); runs > d.pace.planned {
 		return runs
 	}
 	return 0
