@@ -27,6 +27,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Day(), "Measure a working day of 60 analysts, with sweeps, a leader's death and an evening"))
 	cmd.AddCommand(newScenarioCommand(bench.Mix(), "Measure the most shards a second that the pool accepts of a day's morning"))
 	cmd.AddCommand(newScenarioCommand(bench.Surge(), "Measure a fleet that grows from 40,000 machines to 400,000, and a leader's death"))
+	cmd.AddCommand(newScenarioCommand(bench.Morning(), "Measure how soon 40,000 machines that return within a minute are busy"))
 	cmd.AddCommand(newScenarioCommand(bench.Jobs(), "Measure what a small job costs the servers"))
 	cmd.AddCommand(newScenarioCommand(bench.Overload(), "Measure what too many submissions, waiters or votes cost a large job"))
 	cmd.AddCommand(newBenchBasinCommand())

@@ -84,6 +84,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	}
 	if scenario.TooMuch != "" {
 		flags.StringVar(&scenario.TooMuch, "of", scenario.TooMuch, "submissions, waiters or work")
+		flags.DurationVar(&scenario.LoadFor, "for", 0, "how long the load lasts (default: 30 shard times)")
 		flags.IntVar(&scenario.Waiters, "waiters", scenario.Waiters, "clients that wait, in an overload of those")
 	}
 	if scenario.Rounds > 0 {

@@ -158,3 +158,13 @@ func TestSmallSurgeIsMeasuredAndChecked(t *testing.T) {
 		t.Errorf("%v", figures)
 	}
 }
+
+func TestSmallMorningIsMeasuredAndChecked(t *testing.T) {
+	tier.Long(t)
+	scenario := Morning()
+	scenario.Fleet = scenario.Fleet.SpedUp(40)
+	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Job.Shards, scenario.Analysts = 60, 10, 100, 2
+	if figures := figuresOf(t, scenario, programs(t)); figures["runs a shard"] < 2 || figures["busy share, once they have settled"] == 0 {
+		t.Errorf("%v", figures)
+	}
+}

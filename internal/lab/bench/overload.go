@@ -16,11 +16,10 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
-	"github.com/tidepool-compute/tidepool/internal/launch"
 )
 
 // An overload's timetable, in shard times. Between the calm and the load, the pool's limit for submissions is found.
-const calmAt, calmEndsAt, trialEndsAt, loadAt, loadEndsAt, overloadEndsAt = 15, 30, 40, 50, 80, 120
+const calmAt, calmEndsAt, trialEndsAt, loadAt, usualLoadTakes, recoveryTakes = 15, 30, 40, 50, 30, 40
 
 const (
 	overloadFactor = 3
@@ -47,26 +46,30 @@ func Overload() Scenario {
 }
 
 func studyOverload(ctx context.Context, s Scenario, setup Setup) (Result, error) {
-	v := new(overload)
+	v := &overload{loadEndsAt: loadAt + usualLoadTakes}
+	if s.LoadFor > 0 {
+		v.loadEndsAt = loadAt + float64(s.LoadFor)/float64(s.Fleet.ShardTime.Duration)
+	}
+	v.endsAt = v.loadEndsAt + recoveryTakes
 	load := map[string]func(context.Context) error{Submissions: v.submitTooMany, Waiters: v.waitTooMuch, Work: func(context.Context) error { return nil }}[s.TooMuch]
 	if load == nil || s.Analysts < 2 {
 		return Result{}, fmt.Errorf("an overload needs two analysts, and is of %s, %s or %s, not %.40q", Submissions, Waiters, Work, s.TooMuch)
 	}
 	if s.TooMuch == Work { // blocks of one shard keep the pool from making larger leases of it
-		at := func(count time.Duration) fleet.Duration {
-			return fleet.Duration{Duration: count * s.Fleet.ShardTime.Duration}
+		at := func(count float64) fleet.Duration {
+			return fleet.Duration{Duration: time.Duration(count * float64(s.Fleet.ShardTime.Duration))}
 		}
 		const extra = 1 - 1.0/overloadFactor
 		s.Fleet.Agents, s.MaxBlock = overloadFactor*s.Fleet.Agents, 1
 		s.Fleet.Rush = fleet.Rush{After: at(calmEndsAt), Over: at(loadAt - calmEndsAt), Share: extra}
-		s.Fleet.Exodus = []fleet.Exodus{{After: at(loadEndsAt), Share: extra}}
+		s.Fleet.Exodus = []fleet.Exodus{{After: at(v.loadEndsAt), Share: extra}}
 	}
 	return observe(ctx, s, setup, s.Fleet, func(o observer, ctx context.Context) (err error) {
 		v.observer, v.large = o, s.job("large", s.Job.Shards)
 		if v.submitted, err = o.analysts[0].Submit(ctx, o.file(v.large), client.SubmitOptions{MaxBlock: s.MaxBlock}); err != nil {
 			return err
 		}
-		return o.during(ctx, overloadEndsAt, func(ctx context.Context, group *errgroup.Group) {
+		return o.during(ctx, v.endsAt, func(ctx context.Context, group *errgroup.Group) {
 			group.Go(func() error { return v.follow(ctx) })
 			group.Go(func() error { return load(ctx) })
 		}, v.watch)
@@ -75,9 +78,10 @@ func studyOverload(ctx context.Context, s Scenario, setup Setup) (Result, error)
 
 type overload struct {
 	observer
-	large     kernels.Job
-	submitted client.Job
-	accepted  atomic.Uint64
+	large              kernels.Job
+	submitted          client.Job
+	accepted           atomic.Uint64
+	loadEndsAt, endsAt float64
 }
 
 func (v *overload) at(shardTimes float64) time.Time {
@@ -86,8 +90,8 @@ func (v *overload) at(shardTimes float64) time.Time {
 
 // follow keeps the large job's count of accepted shards.
 func (v *overload) follow(ctx context.Context) error {
-	for v.now() < overloadEndsAt && sleep(ctx, fleet.ReportEvery) == nil {
-		if job, err := v.analysts[0].Status(ctx, v.submitted.ID); err == nil && job.State.Ended() && v.now() < overloadEndsAt {
+	for v.now() < v.endsAt && sleep(ctx, fleet.ReportEvery) == nil {
+		if job, err := v.analysts[0].Status(ctx, v.submitted.ID); err == nil && job.State.Ended() && v.now() < v.endsAt {
 			return errors.New("the large job ended before the run did: give it more shards")
 		} else if err == nil && !job.State.Ended() {
 			v.accepted.Store(job.Progress())
@@ -106,18 +110,20 @@ func (v *overload) watch(ctx context.Context) error {
 		return err
 	}
 	load := v.rig.watchServers()
-	if _, err := v.watchFleet(ctx, "under the load", loadEndsAt); err != nil {
+	var holdings sync.WaitGroup
+	defer holdings.Wait()
+	holdings.Go(func() { v.noteHoldings(ctx, v.at(v.loadEndsAt)) })
+	if _, err := v.watchFleet(ctx, "under the load", v.loadEndsAt); err != nil {
 		return err
 	}
 	v.result.Doubts = append(v.result.Doubts, load().Doubts...)
 	if v.scenario.TooMuch == Work && calm.share() >= busyEnough {
 		v.result.Doubts = append(v.result.Doubts, "the calm fleet was less than the pool can take, so its triple was not three times that: raise --agents")
 	}
-	if err := v.sleepUntil(ctx, overloadEndsAt); err != nil {
+	if err := v.sleepUntil(ctx, v.endsAt); err != nil {
 		return err
 	}
 	v.noteRates(counts())
-	v.note("a coordinator's peak MiB", float64(Run{Usage: usageBetween(nil, v.rig.sampleProcesses())}.usageOf(launch.Coordinator).PeakBytes>>20))
 
 	stopped, err := insist(ctx, func() (client.Job, error) {
 		return v.analysts[0].Stop(ctx, v.submitted.ID, client.Stop{Shards: v.accepted.Load()})
@@ -132,17 +138,17 @@ func (v *overload) watch(ctx context.Context) error {
 }
 
 func (v *overload) noteRates(accepted rates) {
-	calm, loaded := accepted.between(v.at(calmAt), v.at(calmEndsAt)), accepted.between(v.at(loadAt), v.at(loadEndsAt))
+	calm, loaded := accepted.between(v.at(calmAt), v.at(calmEndsAt)), accepted.between(v.at(loadAt), v.at(v.loadEndsAt))
 	v.note("accepted shards a second, calm", calm)
 	v.note("accepted shards a second, under the load", loaded)
 	if calm > 0 {
 		v.note("under the load ÷ calm", loaded/calm)
 	}
-	back, found := accepted.firstAtLeast(backShare*calm, v.at(loadEndsAt))
+	back, found := accepted.firstAtLeast(backShare*calm, v.at(v.loadEndsAt))
 	if !found {
 		v.result.Doubts = append(v.result.Doubts, "the rate never came back")
 	}
-	v.note("seconds from the load's end until the rate was back", cmp.Or(back, v.at(overloadEndsAt)).Sub(v.at(loadEndsAt)).Seconds())
+	v.note("seconds from the load's end until the rate was back", cmp.Or(back, v.at(v.endsAt)).Sub(v.at(v.loadEndsAt)).Seconds())
 }
 
 // other returns one of the analysts who do not own the large job.
@@ -160,7 +166,7 @@ func (v *overload) submitTooMany(ctx context.Context) error {
 	if err := v.sleepUntil(ctx, loadAt); err != nil {
 		return err
 	}
-	asked, made := v.submitUntil(ctx, loadEndsAt, mostCallers, rate.Limit(overloadFactor*limit))
+	asked, made := v.submitUntil(ctx, v.loadEndsAt, mostCallers, rate.Limit(overloadFactor*limit))
 	v.note("submissions under the load ÷ that", asked/limit)
 	v.note("jobs made under the load ÷ that", made/limit)
 	return nil
@@ -191,7 +197,7 @@ func (v *overload) waitTooMuch(ctx context.Context) error {
 	if err := v.sleepUntil(ctx, loadAt); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(ctx, v.at(loadEndsAt))
+	ctx, cancel := context.WithDeadline(ctx, v.at(v.loadEndsAt))
 	defer cancel()
 	var waiting sync.WaitGroup
 	var gaveUp atomic.Int64

@@ -22,6 +22,8 @@ const (
 	// agentsPerGateway leaves a gateway, which may open 20,000 files, room for a dead neighbour's agents.
 	agentsPerGateway = 10_000
 	fleetPoll        = 200 * time.Millisecond
+	// A fleet elsewhere is ready once nearlyAll of it is connected. Some of a large one have always stalled by then.
+	nearlyAll = 0.995
 	// poolPatience is how long a run waits for a pool that should have done by now, before it gives up and reports.
 	poolPatience = 4 * time.Minute
 )
@@ -198,7 +200,7 @@ func (r *Rig) startFleet(ctx context.Context) error {
 			return err
 		}
 		bar.Set(uint64(figures.Connected), uint64(wanted), "")
-		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= wanted)
+		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || float64(figures.Connected) >= nearlyAll*float64(wanted))
 		if err := r.fleet.Err(); err != nil || ready {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -35,6 +36,8 @@ type Scenario struct {
 	// TooMuch says what an [Overload] is of, and Waiters how many wait if it is of those.
 	TooMuch string
 	Waiters int
+	// LoadFor, unless it is zero, is how long that lasts.
+	LoadFor time.Duration
 
 	// study, if set, runs the scenario: one that measures more than its steps' jobs.
 	study func(context.Context, Scenario, Setup) (Result, error)

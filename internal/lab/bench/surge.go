@@ -33,13 +33,13 @@ func studySurge(ctx context.Context, s Scenario, setup Setup) (Result, error) {
 		return Result{}, errors.New("a surge needs an analyst and a shard")
 	}
 	return observe(ctx, s, setup, s.Fleet, func(o observer, ctx context.Context) error {
-		inShardTimes := func(d time.Duration) float64 { return float64(d) / float64(s.Fleet.ShardTime.Duration) }
-		u := &surge{observer: o, rushAt: inShardTimes(s.Fleet.Rush.After.Duration)}
-		u.wholeAt = u.rushAt + inShardTimes(s.Fleet.Rush.Over.Duration)
+		u := newSurge(o)
 		u.deathAt = u.wholeAt + wholeFleetTakes
 		u.endsAt = u.deathAt + deathTakes + aftermathTakes
-		draining := drainStretch * float64(s.Analysts) * inShardTimes(s.Fleet.IdealTime(s.Job.Shards))
-		return u.during(ctx, u.endsAt+draining, u.send, u.watch)
+		return u.during(ctx, u.endsAt+u.draining(), func(ctx context.Context, group *errgroup.Group) {
+			u.sendJobs(ctx, group)
+			group.Go(func() error { return u.killLeader(ctx, u.deathAt) })
+		}, u.watch)
 	})
 }
 
@@ -49,12 +49,23 @@ type surge struct {
 	asking                           sync.WaitGroup
 }
 
-func (u *surge) send(ctx context.Context, group *errgroup.Group) {
+func newSurge(o observer) *surge {
+	u, rush := &surge{observer: o}, o.scenario.Fleet.Rush
+	u.rushAt, u.wholeAt = u.inShardTimes(rush.After.Duration), u.inShardTimes(rush.After.Duration+rush.Over.Duration)
+	return u
+}
+
+func (u *surge) inShardTimes(d time.Duration) float64 { return float64(d) / float64(u.shardTimes(1)) }
+
+func (u *surge) draining() float64 {
+	return drainStretch * float64(u.scenario.Analysts) * u.inShardTimes(u.scenario.Fleet.IdealTime(u.scenario.Job.Shards))
+}
+
+func (u *surge) sendJobs(ctx context.Context, group *errgroup.Group) {
 	for number := range u.analysts {
 		u.asking.Add(1)
 		group.Go(func() error { return u.keepAsking(ctx, number) })
 	}
-	group.Go(func() error { return u.killLeader(ctx, u.deathAt) })
 }
 
 // keepAsking begins with a part of a job, as if the analysts had begun at different times.
@@ -98,7 +109,10 @@ func (u *surge) watch(ctx context.Context) error {
 	lost := (before.share()-around[0].share())*deathTakes + (before.share()-around[1].share())*aftermathTakes
 	u.note("seconds of the fleet's time lost to the leader's death", u.shardTimes(lost).Seconds())
 	u.noteRecovery(answers())
+	return u.awaitJobs(ctx)
+}
 
+func (u *surge) awaitJobs(ctx context.Context) error {
 	u.asking.Wait()
 	var shards, runs, slowest float64
 	for _, r := range u.soFar() {
@@ -107,7 +121,7 @@ func (u *surge) watch(ctx context.Context) error {
 			slowest = max(slowest, r.submittedAt-r.askedAt)
 		}
 	}
-	u.note("seconds for the slowest submission since then", u.shardTimes(slowest).Seconds())
+	u.note("seconds for the slowest submission to the last leader", u.shardTimes(slowest).Seconds())
 	if err := context.Cause(ctx); err != nil {
 		u.note("jobs that never ended", float64(len(slices.DeleteFunc(u.soFar(), func(r request) bool { return r.last.State.Ended() }))))
 		return err
