@@ -31,6 +31,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Jobs(), "Measure what a small job costs the servers"))
 	cmd.AddCommand(newScenarioCommand(bench.Overload(), "Measure what too many submissions, waiters or votes cost a large job"))
 	cmd.AddCommand(newBenchBasinCommand())
+	cmd.AddCommand(newBenchCheckCommand())
 	cmd.AddCommand(newBenchPrecisionCommand())
 	cmd.AddCommand(newBenchRestartsCommand())
 	cmd.AddCommand(newBenchSandboxCommand())

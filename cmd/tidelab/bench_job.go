@@ -107,7 +107,25 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.StringVar(&setup.OperatorFile, "operator", "", "that pool's operator's config `file`, to invite the fleet")
 	flags.BoolVar(&setup.FleetElsewhere, "fleet-elsewhere", false, "start no fleet: wait for one with the same profile")
 	flags.StringVar(&setup.JobFile, "job", "", "run this job `file`, which must have as many shards as --shards")
-	flags.BoolVar(&setup.ReplayLater, "replay-later", false, "leave the exports in --dir, and replay none")
+	flags.BoolVar(&setup.ReplayLater, "replay-later", false, "leave the exports, or a list for bench check, in --dir")
 	flags.StringVar(&profileFile, "write-profile", "", "only write that profile to this `file`")
 	return cmd
+}
+
+func newBenchCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check FILE",
+		Short:   "Compute again the jobs that a run with --replay-later has listed, and compare their hashes",
+		Example: "  tidelab bench check run/sealed.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			result, err := bench.CheckLater(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, result, func(w io.Writer) {
+				fmt.Fprintf(w, "All %.0f sealed jobs equal a local run.\n", result.Figures[0].Value)
+			})
+		},
+	}
 }

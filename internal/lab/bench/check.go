@@ -104,13 +104,38 @@ func (r *Result) checkAll(ctx context.Context, sealed []sealedJob) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, job := range sealed {
-		group.Go(func() error { return checkHash(ctx, job.Job, job.hash) })
+		group.Go(func() error { return checkHash(ctx, job.Job, job.Hash) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	r.note("sealed jobs, all equal to a local run", float64(len(sealed)))
 	return nil
+}
+
+// sealedFile lists the jobs of a run that leaves its check for later.
+const sealedFile = "sealed.json"
+
+func (r *Result) leaveForCheck(path string, sealed []sealedJob) error {
+	text, err := json.Marshal(sealed)
+	r.note("sealed jobs, NOT CHECKED YET", float64(len(sealed)))
+	r.Doubts = append(r.Doubts, "check the sealed jobs with: tidelab bench check "+path)
+	return cmp.Or(err, os.WriteFile(path, text, 0o644))
+}
+
+// CheckLater computes the jobs again that a run of many analysts has listed in a file.
+func CheckLater(ctx context.Context, path string) (Result, error) {
+	result := Result{Scenario: "check"}
+	var sealed []sealedJob
+	text, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(text, &sealed)); err != nil {
+		return result, fmt.Errorf("reading the list of sealed jobs in %s: %w", path, err)
+	}
+	for _, job := range sealed {
+		result.Shards += job.Shards
+	}
+	err = result.checkAll(ctx, sealed)
+	return result, err
 }
 
 // checkHash returns an error if the pool sealed another result than this machine computes.

@@ -43,7 +43,11 @@ func observe(ctx context.Context, s Scenario, setup Setup, first fleet.Profile, 
 	for _, r := range o.soFar() {
 		o.keepForCheck(r.Job, r.last)
 	}
-	err = errors.Join(err, result.checkAll(ctx, o.sealed))
+	if setup.ReplayLater {
+		err = errors.Join(err, result.leaveForCheck(rig.path(sealedFile), o.sealed))
+	} else {
+		err = errors.Join(err, result.checkAll(ctx, o.sealed))
+	}
 	return result, err
 }
 

@@ -52,7 +52,7 @@ type Setup struct {
 
 	// JobFile, if set, is run in place of a scenario's own job.
 	JobFile string
-	// ReplayLater leaves each export in Dir, for a replay on a larger machine.
+	// ReplayLater leaves each export in Dir, for a replay on a larger machine. A run of many analysts leaves a list for [CheckLater].
 	ReplayLater bool
 
 	// Pages is how many web pages are open during each job.
@@ -115,6 +115,9 @@ func Start(ctx context.Context, setup Setup, profile fleet.Profile) (*Rig, error
 func (r *Rig) path(name string) string { return filepath.Join(r.setup.Dir, name) }
 
 func (r *Rig) makeDir(context.Context) (err error) {
+	if r.setup.ReplayLater && r.setup.Dir == "" {
+		return errors.New("to leave the checks for later, give a folder with --dir")
+	}
 	if r.temporary = r.setup.Dir == ""; r.temporary {
 		r.setup.Dir, err = os.MkdirTemp("", "tidelab-bench-")
 		return err

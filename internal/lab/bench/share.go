@@ -59,7 +59,7 @@ type crowd struct {
 
 type sealedJob struct {
 	kernels.Job
-	hash contract.Hash
+	Hash contract.Hash
 }
 
 func (c *crowd) watch(ctx context.Context, result *Result) error {
