@@ -58,9 +58,9 @@ func refuse(part, format string, args ...any) error {
 	return &PartError{part, fmt.Errorf(format, args...)}
 }
 
-// writeOutputs writes outputs.json: one line, with no spaces, in contract order.
+// writeOutputs writes outputs.json: one line, with no spaces, in the order of its names.
 func writeOutputs(w io.Writer, root *reduce.Value) error {
-	outputsErr := root.Outputs().WriteJSON(w)
+	outputsErr := root.OutputsAndFailures().WriteJSON(w)
 	_, err := io.WriteString(w, "\n")
 	return cmp.Or(outputsErr, err)
 }

@@ -207,7 +207,7 @@ func foldKept(c *contract.Contract, least reduce.LeastLevel, value func(int, red
 		}
 		hashes = append(hashes, contract.HashOf(encoded))
 	}
-	root, err := folder.Value()
+	root, err := folder.Root()
 	if err != nil {
 		return Seal{}, nil, err
 	}

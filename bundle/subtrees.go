@@ -84,7 +84,7 @@ func (e *Export) foldSubtrees() error {
 	if err != nil {
 		return err
 	}
-	if e.Root, err = folder.Value(); err != nil {
+	if e.Root, err = folder.Root(); err != nil {
 		return refuse(subtreesPart, "does not fold to any result: %w", err)
 	}
 	if got := reduce.ResultHash(e.Contract, e.Root); got != e.Seal.Result {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // WriteCSV writes a line for each job. Names and labels stay text in a spreadsheet.
@@ -47,10 +48,14 @@ func TextCell(text string) string { return formulaStart.ReplaceAllString(text, "
 // output,row,column,value. Rows and columns count from 0. Outputs of any shape
 // then fit one table, and no line is too wide for a spreadsheet. No cell can
 // be a formula, since an output's name starts with a letter, a digit or _.
+// Failed shards come first, as the rows of [reduce.FailedShardsTable].
 func (j Job) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
 	// The writer keeps its first error, for Error below.
 	_ = out.Write([]string{"output", "row", "column", "value"})
+	for row, shard := range j.FailedShards {
+		_ = out.Write([]string{reduce.FailedShardsTable, strconv.Itoa(row), "0", strconv.FormatUint(shard, 10)})
+	}
 	for _, name := range slices.Sorted(maps.Keys(j.Outputs)) {
 		table := j.Outputs[name]
 		for row := range table.Rows() {

@@ -64,10 +64,15 @@ type Job struct {
 	// Underway is set for a running job that has made no progress yet, unless Waiting says why none of its shards is out.
 	Underway *Underway `json:"underway,omitempty"`
 
+	// FailedShards lists those that a job with may_fail has gone on without, in order. They add nothing to its outputs.
+	// It comes with any outputs, and with the status of a job that has a result. A list of jobs leaves it out.
+	FailedShards []uint64 `json:"failed_shards,omitempty"`
 	// FailedShard is nil if the job failed for what no one shard did, such as an overflow.
 	FailedShard *uint64 `json:"failed_shard,omitempty"`
 	Failure     string  `json:"failure,omitempty"`
 	Log         string  `json:"log,omitempty"`
+	// Trace names the calls in which that shard trapped, innermost first. Only a command that has the job's file finds them.
+	Trace []string `json:"trace,omitempty"`
 	// KeptShards are the first ones of a job that has failed for good. It has their outputs, and can be stopped to seal them.
 	KeptShards uint64 `json:"kept_shards,omitempty"`
 	// WorkKept says that the job failed for lack of time or of sound machines, and goes on if it is resumed.
@@ -137,7 +142,7 @@ func Computed(name string, c *contract.Contract, root *reduce.Value) Job {
 	return Job{
 		ID: LocalID, Name: name, State: Sealed,
 		Shards: c.Shards, Accepted: c.Shards, Screened: c.Shards, Runs: c.Shards,
-		ContractHash: c.Hash(), ResultHash: reduce.ResultHash(c, root), Outputs: root.Outputs(),
+		ContractHash: c.Hash(), ResultHash: reduce.ResultHash(c, root), Outputs: root.Outputs(), FailedShards: root.FailedShards(),
 	}
 }
 
@@ -181,6 +186,14 @@ func (j Job) Err() error {
 			*j.FailedShard, j.Failure, j.ID)
 	}
 	return fmt.Errorf("the job failed at shard %d: %s", *j.FailedShard, j.Failure)
+}
+
+// Missing says which shards the job's outputs lack, or is empty if they lack none.
+func (j Job) Missing() string {
+	if len(j.FailedShards) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d failed, and added nothing to any output: %s", len(j.FailedShards), reduce.NameShards(j.FailedShards))
 }
 
 // NoOutputs says why a job has no outputs.

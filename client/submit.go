@@ -37,6 +37,10 @@ type Submission struct {
 	RevisedSandbox bool `json:"revised_sandbox,omitempty"`
 	// ShardClocks asks for one of version 5, in the same way.
 	ShardClocks bool `json:"shard_clocks,omitempty"`
+	// Any of these three makes it one of version 5 too. With OnlyShards, Shards counts how many of them to run.
+	MayFail    uint64   `json:"may_fail,omitempty"`
+	Stdout     string   `json:"stdout,omitempty"`
+	OnlyShards []uint64 `json:"only_shards,omitempty"`
 	// Table describes the input [contract.TableInput], and Templates names the inputs that it fills in.
 	Table     *contract.Table `json:"table,omitempty"`
 	Templates []string        `json:"templates,omitempty"`
@@ -162,7 +166,7 @@ func (c *Client) withUploads(ctx context.Context, files []*jobfile.Job, onUpload
 		job, err := submit()
 		refused, ok := errors.AsType[*Error](err)
 		if ok && strings.HasSuffix(refused.Message, `unknown field "shard_clocks"`) {
-			return job, errors.New("the pool is too old for a kernel that reads the clock: its operator must upgrade it first")
+			return job, errors.New("the pool is too old for a kernel that reads the clock, or for may_fail, stdout or only_shards: its operator must upgrade it first")
 		}
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
 			return job, err
@@ -223,6 +227,7 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, aske
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, KeptInputs: map[string]KeptInput{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		Table: terms.Table, RevisedSandbox: terms.RevisedSandbox, ShardClocks: terms.ShardClocks, SubmitOptions: options,
+		MayFail: terms.MayFail, Stdout: terms.Stdout, OnlyShards: terms.OnlyShards,
 	}
 	if s.Workdir = terms.HasWorkdir(); s.Workdir {
 		s.Limits.Scratch = Scalar(fmt.Sprint(terms.ScratchBytes))

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -22,6 +23,13 @@ type Failure struct {
 }
 
 func (f *Failure) Error() string { return fmt.Sprintf("shard %d failed: %s", f.Shard, f.Reason) }
+
+// IsAllowed reports whether an error is a shard's own failure, in a job that goes on without such shards.
+// A time-out, a lack of memory and an engine's crash are not: another machine may finish that shard.
+func IsAllowed(c *contract.Contract, err error) bool {
+	_, failed := errors.AsType[*Failure](err)
+	return failed && c.MayFail > 0
+}
 
 // Timeout says that a shard ran out of time on this machine, which is no answer.
 // It matches [sandbox.ErrTimeout].
@@ -57,9 +65,12 @@ func ShardWithOptions(ctx context.Context, p sandbox.Runner, c *contract.Contrac
 }
 
 // ShardFiles is [Shard], but returns the file of each output that keeps one, and nil for the others.
+// A shard whose failure is allowed has empty ones.
 func ShardFiles(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, timeout time.Duration) ([][]byte, error) {
 	_, result, err := checkedRun(ctx, p, c, shard, sandbox.RunOptions{Timeout: timeout})
-	if err != nil {
+	if IsAllowed(c, err) {
+		result.Outputs = slices.Repeat([][]byte{{}}, len(c.Outputs))
+	} else if err != nil {
 		return nil, err
 	}
 	for i, output := range c.Outputs {

@@ -37,6 +37,16 @@ func KeepIn(dir string) KeepFunc {
 	}
 }
 
+// DropFrom returns a function for [Runner.Drop], so that no earlier job's file in dir passes for a failed shard's.
+func DropFrom(dir string) func(output string, shard uint64) error {
+	return func(output string, shard uint64) error {
+		if err := os.Remove(filepath.Join(dir, output, strconv.FormatUint(shard, 10))); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+}
+
 var draftName = regexp.MustCompile(`^\.\d+\.\d+$`)
 
 // ShardOfFile returns the shard whose file [KeepIn] gives a name, if there is one.
@@ -64,14 +74,22 @@ func PrepareFolder(dir, output string, shards uint64) error {
 	return err
 }
 
-func (r *Runner) keep(shard uint64, files [][]byte) error {
-	for i, output := range r.Contract.Outputs {
-		if output.Reduce != contract.Files {
+// eachKept visits the outputs whose files the runner keeps.
+func (r *Runner) eachKept(visit func(place int, name string) error) error {
+	for place, output := range r.Contract.Outputs {
+		if r.Keep == nil || output.Reduce != contract.Files {
 			continue
 		}
-		if err := r.Keep(output.Name, shard, files[i]); err != nil {
+		if err := visit(place, output.Name); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Runner) drop(output string, shard uint64) error {
+	if r.Drop == nil {
+		return nil
+	}
+	return r.Drop(output, shard)
 }

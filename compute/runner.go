@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/bits"
 	"runtime"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type Runner struct {
 	Progress func(shards uint64)
 	// Keep, if set, is given the files that each shard keeps. Its error ends the run.
 	Keep KeepFunc
+	// Drop, if set, is told in place of Keep of a shard that has failed, and so has no file.
+	Drop func(output string, shard uint64) error
 	// OnClose, if set, frees what the runner's inputs need.
 	OnClose func()
 
@@ -81,16 +84,23 @@ func (r *Runner) Close() {
 	}
 }
 
-// Job runs every shard and returns the root. Its errors are those of [Runner.Blocks].
+// Job runs every shard and returns the root. Its errors are those of [Runner.Blocks], or the [*Failure] of the shard that is one too many.
 func (r *Runner) Job(ctx context.Context) (*reduce.Value, error) {
-	const anyLevel = 63
+	const anyLevel, countsBits = 63, 10
+	level := uint8(anyLevel)
+	if r.Contract.MayFail > 0 { // its failures are counted after each block
+		level = uint8(bits.Len64(r.Contract.Shards >> countsBits))
+	}
 	var blocks []reduce.Block
 	for start := uint64(0); start < r.Contract.Shards; start = blocks[len(blocks)-1].End() {
-		blocks = append(blocks, reduce.Largest(start, r.Contract.Shards, anyLevel))
+		blocks = append(blocks, reduce.Largest(start, r.Contract.Shards, level))
 	}
 	folder := reduce.NewFolder(r.Contract, 0)
-	if err := r.Blocks(ctx, blocks, func(i int, value *reduce.Value) error { return folder.Add(blocks[i], value) }); err != nil {
-		return nil, err
+	add := func(i int, value *reduce.Value) error {
+		return cmp.Or(folder.Add(blocks[i], value), folder.CheckFailures())
+	}
+	if err := r.Blocks(ctx, blocks, add); err != nil {
+		return nil, r.explain(ctx, err)
 	}
 	return folder.Value()
 }
@@ -100,12 +110,26 @@ func (r *Runner) Kept(ctx context.Context) (values [][]byte, root *reduce.Value,
 	kept, folder := reduce.Kept(r.Contract), reduce.NewFolder(r.Contract, 0)
 	err = r.Blocks(ctx, kept, func(i int, value *reduce.Value) error {
 		values = append(values, value.Encode())
-		return folder.Add(kept[i], value)
+		return cmp.Or(folder.Add(kept[i], value), folder.CheckFailures())
 	})
 	if err == nil {
 		root, err = folder.Value()
 	}
-	return values, root, err
+	return values, root, r.explain(ctx, err)
+}
+
+// explain runs the shard that is one too many again, for its reason and its log. No value holds those.
+func (r *Runner) explain(ctx context.Context, err error) error {
+	excess, tooMany := errors.AsType[*reduce.TooManyFailures](err)
+	if !tooMany {
+		return err
+	}
+	_, again := Shard(ctx, r.Program, r.Contract, excess.Shard, r.Timeout)
+	if failure, failed := errors.AsType[*Failure](again); failed {
+		failure.Reason += "; " + excess.Error()
+		return failure
+	}
+	return err
 }
 
 // Blocks runs the blocks, and calls done with each one's value, in order, on the
@@ -113,6 +137,7 @@ func (r *Runner) Kept(ctx context.Context) (values [][]byte, root *reduce.Value,
 //
 // It stops at the first error in that order, whichever happened first in time.
 // So for blocks in shard order, a [*Failure] names the lowest failing shard.
+// If the job lets shards fail, there is none: each value lists its own, however many they are.
 func (r *Runner) Blocks(ctx context.Context, blocks []reduce.Block, done func(index int, value *reduce.Value) error) error {
 	s := schedule{
 		c:        r.Contract,
@@ -135,15 +160,17 @@ func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder, end uint64
 	defer r.spent.Put(last)
 	shard := folder.Next()
 	result, err := run(ctx, r.Program, shard, sandbox.RunOptions{Timeout: r.Timeout, Reuse: last.Outputs, WantedUpTo: end})
-	if *last = result; err != nil {
+	if *last = result; err == nil {
+		err = folder.AddShard(result.Outputs)
+		if err != nil && !errors.Is(err, reduce.ErrOverflow) {
+			err = &Failure{shard, err.Error(), result.Log}
+		}
+	}
+	if err == nil {
+		r.sameness.note(result.Outputs)
+		return r.eachKept(func(place int, name string) error { return r.Keep(name, shard, result.Outputs[place]) })
+	} else if !IsAllowed(r.Contract, err) {
 		return err
 	}
-	r.sameness.note(result.Outputs)
-	err = folder.AddShard(result.Outputs)
-	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
-		return &Failure{shard, err.Error(), result.Log}
-	} else if err == nil && r.Keep != nil {
-		return r.keep(shard, result.Outputs)
-	}
-	return err
+	return cmp.Or(folder.AddFailure(), r.eachKept(func(_ int, name string) error { return r.drop(name, shard) }))
 }

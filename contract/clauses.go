@@ -15,6 +15,10 @@ const (
 	templateClause = "template"  // of an input
 	tableClause    = "table"
 	workdirClause  = "workdir"
+	// From version 5:
+	mayFailClause    = "may-fail"
+	onlyShardsClause = "only-shards"
+	stdoutClause     = "stdout"
 )
 
 // clauses returns the bytes of each, by its key. It allocates nothing for a contract without any.
@@ -58,6 +62,24 @@ func (c *Contract) clauses() (all map[string]Encoder) {
 		e.Number(c.ScratchBytes)
 		add(workdirClause, e)
 	}
+	if c.MayFail > 0 {
+		var e Encoder
+		e.Number(c.MayFail)
+		add(mayFailClause, e)
+	}
+	if c.Stdout != "" {
+		var e Encoder
+		e.Text(c.Stdout)
+		add(stdoutClause, e)
+	}
+	if len(c.OnlyShards) > 0 {
+		var e Encoder
+		e.Number(uint64(len(c.OnlyShards)))
+		for _, shard := range c.OnlyShards {
+			e.Number(shard)
+		}
+		add(onlyShardsClause, e)
+	}
 	return all
 }
 
@@ -96,6 +118,14 @@ func (c *Contract) readClause(key string, d *Decoder) (known bool) {
 		c.Outputs[output].MaxBytes = d.Number()
 	case key == workdirClause:
 		c.ScratchBytes = d.Number()
+	case key == mayFailClause:
+		c.MayFail = d.Number()
+	case key == stdoutClause:
+		c.Stdout = d.Text()
+	case key == onlyShardsClause:
+		for n := d.Number(); n > 0 && !d.Short; n-- {
+			c.OnlyShards = append(c.OnlyShards, d.Number())
+		}
 	case key == tableClause:
 		c.Table = &Table{Rows: d.Number()}
 		for n := d.Number(); n > 0 && !d.Short; n-- {

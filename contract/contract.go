@@ -31,10 +31,32 @@ type Contract struct {
 	Outputs []Output `json:"outputs"`
 	// Table is nil unless each shard has a row of its own.
 	Table *Table `json:"table,omitempty"`
+
+	// These three need version 5.
+
+	// MayFail is how many shards may fail without failing the job. They add nothing to any output.
+	MayFail uint64 `json:"may_fail,omitempty"`
+	// Stdout, if set, names the file in /out that also gets a shard's standard output.
+	Stdout string `json:"stdout,omitempty"`
+	// OnlyShards, if set, picks some shards of a longer job, in rising order. See [Contract.RunsAs].
+	OnlyShards []uint64 `json:"only_shards,omitempty"`
 }
 
 // UseShardClocks makes c a contract of version 5, which has the revisions of version 4 too.
 func (c *Contract) UseShardClocks() { c.RevisedSandbox, c.ShardClocks = true, true }
+
+// NeedsVersion5 reports whether c has a clause that only a contract with [Contract.UseShardClocks] can hold.
+func (c *Contract) NeedsVersion5() bool {
+	return c.MayFail > 0 || c.Stdout != "" || len(c.OnlyShards) > 0
+}
+
+// RunsAs returns the index that a shard's kernel is given, and that decides its seed, its clock and its row of the table.
+func (c *Contract) RunsAs(shard uint64) uint64 {
+	if shard < uint64(len(c.OnlyShards)) {
+		return c.OnlyShards[shard]
+	}
+	return shard
+}
 
 // Input is a file or a folder that every shard can read as /in/NAME.
 type Input struct {

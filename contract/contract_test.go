@@ -110,6 +110,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Add(encoded)
 	f.Add(chained().Encode())
+	f.Add(lenient().Encode())
 	f.Add(append(bytes.Clone(encoded), 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := contract.Decode(data); err == nil && (c.Validate() != nil || !bytes.Equal(c.Encode(), data)) {
@@ -118,7 +119,35 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// chained has every kind of clause.
+// lenient has the clauses of version 5 too.
+func lenient() *contract.Contract {
+	c := chained()
+	c.UseShardClocks()
+	c.MayFail, c.Stdout, c.Shards, c.OnlyShards = 3, "printed", 2, []uint64{4, 7}
+	return c
+}
+
+func TestEveryClauseOfVersion5ChangesTheHashAndShowsInTheDiff(t *testing.T) {
+	for i, change := range []func(*contract.Contract){
+		func(c *contract.Contract) { c.MayFail++ },
+		func(c *contract.Contract) { c.Stdout = "" },
+		func(c *contract.Contract) { c.OnlyShards[1]++ },
+	} {
+		changed := lenient()
+		change(changed)
+		if diff := contract.Diff(lenient(), changed); changed.Hash() == lenient().Hash() || len(diff) != 1 {
+			t.Errorf("change %d: the diff is %v", i, diff)
+		}
+		if decoded, err := contract.Decode(changed.Encode()); err != nil || !reflect.DeepEqual(decoded, changed) {
+			t.Errorf("change %d: decoded %+v, %v", i, decoded, err)
+		}
+		if changed.OnlyShards[1] = changed.Table.Rows; changed.Validate() == nil {
+			t.Error("a listed shard has no row")
+		}
+	}
+}
+
+// chained has every kind of clause of version 3.
 func chained() *contract.Contract {
 	c := sample()
 	c.Inputs[1] = contract.Input{Name: "b", Size: 1 << 40, Kind: contract.Kept, Source: contract.Source{Output: "wet", Shards: 2_000_000}}

@@ -72,5 +72,14 @@ func (c *Contract) Fields() map[string]string {
 	if c.Table != nil {
 		fields["table"] = fmt.Sprintf("%d rows of %q", c.Table.Rows, c.Table.Columns)
 	}
+	if c.MayFail > 0 {
+		fields["may_fail"] = strconv.FormatUint(c.MayFail, 10)
+	}
+	if c.Stdout != "" {
+		fields["stdout"] = c.Stdout
+	}
+	if len(c.OnlyShards) > 0 {
+		fields["only_shards"] = fmt.Sprint(c.OnlyShards)
+	}
 	return fields
 }

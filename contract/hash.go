@@ -48,10 +48,10 @@ func (c *Contract) Hash() Hash { return HashOf(c.Encode()) }
 // else in the contract, so two scenarios can share their random numbers.
 func (c *Contract) JobSeed() [32]byte { return HashOf([]byte("tidepool/1/seed/" + c.Seed)) }
 
-// ShardSeed returns SHA-256(job seed ‖ shard as 8 big-endian bytes).
+// ShardSeed returns SHA-256(job seed ‖ shard as 8 big-endian bytes), for the index that the shard runs as.
 func (c *Contract) ShardSeed(shard uint64) [32]byte {
 	var message [32 + 8]byte
 	*(*[32]byte)(message[:]) = c.JobSeed()
-	binary.BigEndian.PutUint64(message[32:], shard)
+	binary.BigEndian.PutUint64(message[32:], c.RunsAs(shard))
 	return HashOf(message[:])
 }

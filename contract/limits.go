@@ -13,6 +13,11 @@ const (
 	// MaxShards is 500 times the largest job we expect, and keeps i64 sums within 94 bits.
 	MaxShards = 1 << 30
 
+	// MaxMayFail keeps the list of a job's failed shards to half the memory of one concat.
+	MaxMayFail = 1 << 22
+	// MaxOnlyShards keeps that list to 80 KB of a contract.
+	MaxOnlyShards = 10_000
+
 	// DefaultMemoryBytes lets a laptop run a shard on each core.
 	DefaultMemoryBytes = 256 << 20
 	// MaxMemoryBytes stays below 4 GiB, where engines disagree.

@@ -19,7 +19,7 @@ func (c *Contract) Validate() error {
 	case c.MemoryBytes < PageBytes || c.MemoryBytes > MaxMemoryBytes || c.MemoryBytes%PageBytes != 0:
 		return fmt.Errorf("memory is %d bytes, but must be whole 64 KiB pages, at least one and below 4 GiB", c.MemoryBytes)
 	}
-	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs, c.validateTable, c.validateWorkdir} {
+	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs, c.validateTable, c.validateWorkdir, c.validateVersion5, c.validateOnlyShards} {
 		if err := validate(); err != nil {
 			return err
 		}
@@ -34,6 +34,42 @@ func (c *Contract) validateWorkdir() error {
 	for _, input := range c.Inputs {
 		if c.HasWorkdir() && slices.Contains([]string{"dev", "in", "out", "tmp"}, input.Name) {
 			return fmt.Errorf("input %q needs another name, since the working folder has dev, in, out and tmp of its own", input.Name)
+		}
+	}
+	return nil
+}
+
+func (c *Contract) validateVersion5() error {
+	switch {
+	case c.NeedsVersion5() && !c.ShardClocks:
+		return errors.New("a job with may_fail, stdout or only_shards gives each shard a clock of its own, so it cannot have shard_clocks = false")
+	case c.MayFail > MaxMayFail:
+		return fmt.Errorf("may_fail is %d, but must be from 0 to %d", c.MayFail, MaxMayFail)
+	case c.Stdout == "":
+		return nil
+	}
+	if err := validateName(c.Stdout, ""); err != nil {
+		return fmt.Errorf("stdout is %.220q, but must name a file in /out: %w", c.Stdout, err)
+	}
+	return nil
+}
+
+func (c *Contract) validateOnlyShards() error {
+	switch listed := uint64(len(c.OnlyShards)); {
+	case listed == 0:
+		return nil
+	case listed > MaxOnlyShards:
+		return fmt.Errorf("only_shards lists %d shards, over the limit of %d", listed, MaxOnlyShards)
+	case listed < c.Shards:
+		return fmt.Errorf("shards is %d, but only_shards lists only %d", c.Shards, listed)
+	}
+	end := uint64(MaxShards)
+	if c.Table != nil {
+		end = c.Table.Rows
+	}
+	for i, shard := range c.OnlyShards {
+		if shard >= end || i > 0 && shard <= c.OnlyShards[i-1] {
+			return fmt.Errorf("only_shards has %d, but must rise, and stay below %d", shard, end)
 		}
 	}
 	return nil

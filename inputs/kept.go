@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -137,15 +138,24 @@ func (f KeptFolder) Read(_ context.Context, file uint64, p []byte, within uint64
 }
 
 // Digests is a [DigestsFunc].
-func (f KeptFolder) Digests(ctx context.Context, start, end uint64) (digests []contract.Digest, err error) {
-	for file := start; file < end && ctx.Err() == nil; file++ {
-		d, err := digestOfFile(f.Path(file))
-		if err != nil {
-			return nil, err
+func (f KeptFolder) Digests(ctx context.Context, start, end uint64) ([]contract.Digest, error) {
+	return f.DigestsWithout(nil)(ctx, start, end)
+}
+
+// DigestsWithout is [KeptFolder.Digests] for a job with some failed shards, in order. They have no file, and count as empty ones.
+func (f KeptFolder) DigestsWithout(failed []uint64) DigestsFunc {
+	return func(ctx context.Context, start, end uint64) (digests []contract.Digest, err error) {
+		for file := start; file < end && ctx.Err() == nil; file++ {
+			d := contract.DigestOf(nil)
+			if _, hasFailed := slices.BinarySearch(failed, file); !hasFailed {
+				if d, err = digestOfFile(f.Path(file)); err != nil {
+					return nil, err
+				}
+			}
+			digests = append(digests, d)
 		}
-		digests = append(digests, d)
+		return digests, ctx.Err()
 	}
-	return digests, ctx.Err()
 }
 
 func digestOfFile(path string) (d contract.Digest, err error) {

@@ -50,6 +50,11 @@ type Spec struct {
 	// ShardClocks says whether each shard's clock starts at a second of its own. With nil, it does if the kernel asks the time,
 	// and such a kernel in Go is refused.
 	ShardClocks *bool
+	// MayFail is how many shards may fail, and Stdout the file in /out that also gets what a shard prints.
+	MayFail uint64
+	Stdout  string
+	// OnlyShards, if set, makes it a job of just those of the Shards.
+	OnlyShards []uint64
 	// Each input is either in memory, or a file or folder at a path, or an earlier result.
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
@@ -120,6 +125,13 @@ func New(spec Spec) (*Job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("table: %w", err)
 	}
+	if len(spec.OnlyShards) > 0 {
+		if last := slices.Max(spec.OnlyShards); last >= spec.Shards {
+			return nil, fmt.Errorf("only_shards has %d, but the job has only %d shards, which count from 0", last, spec.Shards)
+		}
+		spec.OnlyShards = slices.Compact(slices.Sorted(slices.Values(spec.OnlyShards)))
+		spec.Shards = uint64(len(spec.OnlyShards))
+	}
 	job := &Job{
 		Name:         spec.Name,
 		Assurance:    cmp.Or(spec.Assurance, DefaultAssurance),
@@ -164,12 +176,14 @@ func (s Spec) Outline() *contract.Contract {
 	if memory > contract.PageBytes {
 		memory -= memory % contract.PageBytes
 	}
-	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory}
+	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory, MayFail: s.MayFail, Stdout: s.Stdout, OnlyShards: s.OnlyShards}
 	if s.Workdir {
 		c.ScratchBytes = cmp.Or(s.ScratchBytes, contract.MaxOutBytes)
 	}
 	// Only a job that the revision changes asks for it. The others keep their hashes, and run on older agents.
-	c.RevisedSandbox = s.Workdir
+	if c.RevisedSandbox = s.Workdir; c.NeedsVersion5() && (s.ShardClocks == nil || *s.ShardClocks) {
+		c.UseShardClocks()
+	}
 	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
 	for i, output := range c.Outputs {
 		if output.Reduce == contract.Files {
@@ -193,7 +207,7 @@ var ErrClocksNotChosen = errors.New("the kernel uses time.Now, so add shard_cloc
 
 // chooseClocks leaves other jobs their hashes, and their older agents. See journal/shard-clocks.md.
 func (s Spec) chooseClocks(c *contract.Contract) error {
-	isNeeded := s.ShardClocks == nil && sandbox.AsksTheTime(s.Kernel)
+	isNeeded := s.ShardClocks == nil && !c.ShardClocks && sandbox.AsksTheTime(s.Kernel)
 	if isNeeded && sandbox.IsInGo(s.Kernel) {
 		return ErrClocksNotChosen
 	}

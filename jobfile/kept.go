@@ -35,7 +35,7 @@ func keptContent(r Result, export *bundle.Export, fetch FetchKept) (*inputs.Cont
 	if info, err := os.Stat(string(folder)); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("there is no folder %q: files must name the folder that --files was given", folder)
 	}
-	tree := inputs.NewTree(terms.Shards, folder.Digests)
+	tree := inputs.NewTree(terms.Shards, folder.DigestsWithout(r.Root.FailedShards()))
 	if export != nil {
 		err = export.EachSubtree(func(i int, encoded []byte) error {
 			block := export.Subtrees[i].Block

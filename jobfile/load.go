@@ -129,7 +129,8 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "cases", "text_columns", "workdir", "shard_clocks", "sweep")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "cases", "text_columns", "workdir", "shard_clocks",
+		"may_fail", "stdout", "only_shards", "sweep")
 	top.require("kernel", "seed")
 	if f.tablePath = top.text("table"); f.tablePath == "" {
 		top.refuse("table", "the path of a CSV file")
@@ -152,6 +153,12 @@ func parseFile(text []byte, path string) (f file, err error) {
 		Workdir:      top.flag("workdir"),
 		ScratchBytes: readSize(limits, "scratch", ParseScratch, ScratchForm),
 		WholeInputs:  top.flag("whole_inputs"),
+		MayFail:      top.between("may_fail", 0, contract.MaxMayFail),
+		Stdout:       top.text("stdout"),
+		OnlyShards:   top.shards("only_shards"),
+	}
+	if f.Stdout == "" {
+		top.refuse("stdout", "the name of a file in /out")
 	}
 	if values["shard_clocks"] != nil {
 		f.ShardClocks = new(top.flag("shard_clocks"))

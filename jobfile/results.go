@@ -58,6 +58,15 @@ type Source struct {
 
 var jobID = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
+// CheckSource refuses to let a job read a result that lacks some shards, unless it allows for failures itself.
+// Otherwise its own result would look whole.
+func CheckSource(reader *contract.Contract, source *reduce.Value) error {
+	if failed := source.FailedShards(); len(failed) > 0 && reader.MayFail == 0 {
+		return fmt.Errorf("that job lacks %s, which failed: to read it all the same, give this job may_fail too", reduce.NameShards(failed))
+	}
+	return nil
+}
+
 // resultContent returns a result's outputs or files, and notes where they came from.
 func (j *Job) resultContent(input string, r Result, s Spec) (_ *inputs.Content, err error) {
 	var export *bundle.Export
@@ -78,6 +87,9 @@ func (j *Job) resultContent(input string, r Result, s Spec) (_ *inputs.Content, 
 			return nil, fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
 		}
 		r.Contract, r.Root, j.SealedAs[input] = export.Contract, export.Root, export.Seal.Job
+	}
+	if err := CheckSource(j.Contract, r.Root); err != nil {
+		return nil, err
 	}
 	if r.Job != "" {
 		j.Sources = append(j.Sources, Source{r.Job, contract.HashOf(r.Root.Encode())})

@@ -99,13 +99,28 @@ func (t table) texts(key string) (texts []string) {
 	return texts
 }
 
-func (t table) count(key string, limit int64) uint64 {
-	count, _ := t.values[key].(int64)
-	if decimal, ok := t.values[key].(float64); ok && decimal == float64(int64(decimal)) {
-		count = int64(decimal) // such as 2e6
+func (t table) shards(key string) (shards []uint64) {
+	list, _ := t.values[key].([]any)
+	for _, item := range list {
+		if shard, ok := item.(int64); ok && shard >= 0 {
+			shards = append(shards, uint64(shard))
+		}
 	}
-	if count < 1 || count > limit {
-		t.refuse(key, fmt.Sprintf("a whole number from 1 to %d", limit))
+	if t.values[key] != nil && (len(shards) == 0 || len(shards) < len(list)) {
+		t.fail("%s must list one or more shards by their indices, such as [700, 1300]", t.name(key))
+	}
+	return shards
+}
+
+func (t table) count(key string, limit int64) uint64 { return t.between(key, 1, limit) }
+
+func (t table) between(key string, least, limit int64) uint64 {
+	count, isWhole := t.values[key].(int64)
+	if decimal, ok := t.values[key].(float64); ok && decimal == float64(int64(decimal)) {
+		count, isWhole = int64(decimal), true // such as 2e6
+	}
+	if !isWhole || count < least || count > limit {
+		t.refuse(key, fmt.Sprintf("a whole number from %d to %d", least, limit))
 		return 0
 	}
 	return uint64(count)

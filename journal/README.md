@@ -25,6 +25,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [patching-the-engine](patching-the-engine.md) | How does wasmtime stay patched, when its Go module does not? |
 | | [kept-code](kept-code.md) | How is compiled code kept, when it runs unchecked? |
 | | [suspending-a-shard](suspending-a-shard.md) | How does a pause lose no work? |
+| | [failed-shards](failed-shards.md) | How does a job seal without a few bad shards, with one result for any blocks? |
 | | [checkpoints](checkpoints.md) | How is a shard saved, with no help from its model? |
 | | [a-smaller-edge](a-smaller-edge.md) | What could go from the sandbox, the agent and the commands, and what could not? |
 | Replay | [export-archive](export-archive.md) | What file will still open in years? |

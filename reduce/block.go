@@ -117,6 +117,7 @@ func MaxKeptBytes(c *contract.Contract) uint64 {
 
 // MaxFixedBytes is [MaxEncodedBytes] for a block of some level, without its concat outputs.
 func MaxFixedBytes(c *contract.Contract, level uint8) (bytes uint64) {
+	bytes = uint64(maxFailuresBytes(c, level))
 	for _, o := range c.Outputs {
 		if o.Reduce != contract.Concat {
 			bytes += uint64(maxOutputBytes(o, level))

@@ -15,6 +15,7 @@ var ErrOverflow = errors.New("overflow")
 
 // absorb sets v to v ⊕ right.
 func (v *Value) absorb(right *Value) error {
+	v.failed.absorb(&right.failed)
 	for i, output := range v.outputs {
 		if err := v.tables[i].absorb(output, &right.tables[i]); err != nil {
 			return err
@@ -24,6 +25,13 @@ func (v *Value) absorb(right *Value) error {
 }
 
 func (t *Table) absorb(o contract.Output, right *Table) error {
+	// A side whose shards have all failed has no row. No zero stands in for it, which would turn -0 into +0.
+	if (len(t.words) == 0 || len(right.words) == 0) && o.Reduce.OneRow() {
+		if len(t.words) == 0 {
+			t.set(right)
+		}
+		return nil
+	}
 	switch o.Reduce {
 	case contract.Sum:
 		if o.Type == contract.I64 {

@@ -11,7 +11,7 @@ import (
 
 var errCutShort = errors.New("is cut short")
 
-// Encode returns the value's only encoding. For each output in contract order:
+// Encode returns the value's only encoding. If shards may fail, it starts with those that did. Then, for each output in contract order:
 //
 //	top and concat: the number of rows, as an i64
 //	every value, row by row: an f64 as 8 little-endian bytes, an i64 as a varint
@@ -29,6 +29,7 @@ func (v *Value) Encode() []byte {
 }
 
 func (v *Value) appendEncoding(out []byte) []byte {
+	out = v.failed.appendEncoding(out)
 	for i, t := range v.tables {
 		if t.isFiles {
 			out = binary.AppendVarint(append(out, t.digest.Hash[:]...), int64(t.digest.Size))
@@ -63,17 +64,21 @@ func Decode(c *contract.Contract, b Block, encoded []byte) (*Value, error) {
 	if err := b.Validate(c); err != nil {
 		return nil, err
 	}
-	return decodeNew(c, b.Size(), encoded)
+	return decodeNew(c, b.Start, b.Size(), encoded)
 }
 
-// DecodeRoot is [Decode] for the value of the whole job.
+// DecodeRoot is [Decode] for the value of the whole job, which has no more failed shards than it allows.
 func DecodeRoot(c *contract.Contract, encoded []byte) (*Value, error) {
-	return decodeNew(c, c.Shards, encoded)
+	root, err := decodeNew(c, 0, c.Shards, encoded)
+	if err == nil && root.failed.count > c.MayFail {
+		return nil, fmt.Errorf("%d shards have failed, but only %d may", root.failed.count, c.MayFail)
+	}
+	return root, err
 }
 
-func decodeNew(c *contract.Contract, shards uint64, encoded []byte) (*Value, error) {
+func decodeNew(c *contract.Contract, start, shards uint64, encoded []byte) (*Value, error) {
 	v := new(Value)
-	if err := v.decode(c, shards, encoded); err != nil {
+	if err := v.decode(c, start, shards, encoded); err != nil {
 		return nil, err
 	}
 	return v, nil
@@ -88,12 +93,12 @@ func Check(c *contract.Contract, b Block, encoded []byte) error {
 	}
 	v := scratchValues.Get().(*Value)
 	defer scratchValues.Put(v)
-	return v.read(c, b.Size(), encoded, true)
+	return v.read(c, b.Start, b.Size(), encoded, true)
 }
 
 // MaxEncodedBytes returns a size that no encoding of the block's value exceeds.
 func MaxEncodedBytes(c *contract.Contract, b Block) int {
-	size := 0
+	size := maxFailuresBytes(c, b.Level)
 	for _, o := range c.Outputs {
 		if o.Reduce == contract.Files {
 			size += len(contract.Hash{}) + binary.MaxVarintLen64
@@ -122,14 +127,22 @@ func maxRows(o contract.Output) int {
 	return int(max(o.Keep, 1))
 }
 
-func (v *Value) decode(c *contract.Contract, shards uint64, encoded []byte) error {
-	return v.read(c, shards, encoded, false)
+func (v *Value) decode(c *contract.Contract, start, shards uint64, encoded []byte) error {
+	return v.read(c, start, shards, encoded, false)
 }
 
 // read decodes a value. If it is only to check it, it leaves out numbers that are plainly sound.
-func (v *Value) read(c *contract.Contract, shards uint64, rest []byte, onlyCheck bool) (err error) {
-	v.shape(c.Outputs)
+func (v *Value) read(c *contract.Contract, start, shards uint64, rest []byte, onlyCheck bool) (err error) {
+	v.shape(c.Outputs, c.MayFail)
+	if rest, err = v.failed.decode(start, start+shards, rest); err != nil {
+		return fmt.Errorf("the list of failed shards %w", err)
+	}
+	shards -= v.failed.count
 	for i, output := range c.Outputs {
+		if shards == 0 && output.Reduce.OneRow() {
+			v.tables[i].shape(output, 0)
+			continue
+		}
 		if onlyCheck && output.Type == contract.I64 && output.Reduce.OneRow() {
 			var skipped int
 			skipped, rest = skipShortVarints(int(output.Length)-1, rest)
@@ -145,13 +158,14 @@ func (v *Value) read(c *contract.Contract, shards uint64, rest []byte, onlyCheck
 	return nil
 }
 
+// decode reads the table of so many shards that did not fail.
 func (t *Table) decode(o contract.Output, shards uint64, rest []byte) (_ []byte, err error) {
 	if o.Reduce == contract.Files {
 		return t.readDigest(o, shards, rest)
 	}
 	rows := 1
 	if !o.Reduce.OneRow() {
-		if rows, rest, err = readRowCount(o, rest); err != nil {
+		if rows, rest, err = readRowCount(o, shards, rest); err != nil {
 			return nil, err
 		}
 	}
@@ -185,13 +199,13 @@ func (t *Table) readDigest(o contract.Output, shards uint64, rest []byte) ([]byt
 	return rest[size:], nil
 }
 
-func readRowCount(o contract.Output, encoded []byte) (rows int, rest []byte, err error) {
+func readRowCount(o contract.Output, shards uint64, encoded []byte) (rows int, rest []byte, err error) {
 	count, size, err := readVarint(encoded)
 	if err != nil {
 		return 0, nil, err
 	}
-	if count.high != 0 || count.low > uint64(maxRows(o)) {
-		return 0, nil, fmt.Errorf("claims %v rows, but can have 0 to %d", count.big(), maxRows(o))
+	if most := uint64(maxRows(o)) * min(shards, 1); count.high != 0 || count.low > most {
+		return 0, nil, fmt.Errorf("claims %v rows, but can have 0 to %d", count.big(), most)
 	}
 	return int(count.low), encoded[size:], nil
 }

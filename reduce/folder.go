@@ -57,11 +57,11 @@ func (f *Folder) Add(b Block, v *Value) error {
 
 // AddEncoded is [Decode] and [Folder.Add] without allocating.
 func (f *Folder) AddEncoded(b Block, encoded []byte) error {
-	return f.add(b, func(own *Value) error { return own.decode(f.c, b.Size(), encoded) })
+	return f.add(b, func(own *Value) error { return own.decode(f.c, b.Start, b.Size(), encoded) })
 }
 
 // AddShard is [Leaf] and [Folder.Add] for the next shard, without allocating.
-// An error other than [ErrOverflow] is that shard's failure.
+// An error other than [ErrOverflow] is that shard's failure, and leaves the folder as it was.
 func (f *Folder) AddShard(outputs [][]byte) error {
 	return f.add(Block{Start: f.next}, func(own *Value) error { return own.setLeaf(f.c, outputs) })
 }
@@ -111,6 +111,14 @@ func (f *Folder) Encode() ([]byte, error) {
 		return nil, err
 	}
 	return value.Encode(), nil
+}
+
+// Root is [Folder.Value] for a folder that starts at the job's first shard, and so can tell if too many have failed.
+func (f *Folder) Root() (*Value, error) {
+	if err := f.CheckFailures(); err != nil {
+		return nil, err
+	}
+	return f.Value()
 }
 
 // Value returns the tree's value over all that was added: a block, or the first

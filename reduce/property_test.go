@@ -71,7 +71,11 @@ func randomCut(r *rand.Rand, shards uint64) (blocks []reduce.Block) {
 func foldBlock(c *contract.Contract, folder *reduce.Folder, b reduce.Block, shards [][][]byte) ([]byte, error) {
 	folder.Reset(b.Start)
 	for shard := b.Start; shard < b.End(); shard++ {
-		if err := folder.AddShard(shards[shard]); err != nil {
+		add := func() error { return folder.AddShard(shards[shard]) }
+		if shards[shard] == nil {
+			add = folder.AddFailure
+		}
+		if err := add(); err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +106,7 @@ func foldArrivals(r *rand.Rand, c *contract.Contract, shards [][][]byte) (*reduc
 			_, _ = pool.Value() // a look at provisional outputs must change nothing
 		}
 	}
-	return pool.Value()
+	return pool.Root()
 }
 
 func addEitherWay(r *rand.Rand, c *contract.Contract, folder *reduce.Folder, b reduce.Block, encoded []byte) error {

@@ -45,11 +45,13 @@ func naiveRows(o contract.Output, shard int, file []byte) (rows []naiveRow) {
 	return rows
 }
 
-// naiveOutput reduces output k, given every shard's files.
+// naiveOutput reduces output k, given every shard's files. One that has failed has none.
 func naiveOutput(o contract.Output, k int, shards [][][]byte) []naiveRow {
 	var all []naiveRow
 	for shard, files := range shards {
-		all = append(all, naiveRows(o, shard, files[k])...)
+		if files != nil {
+			all = append(all, naiveRows(o, shard, files[k])...)
+		}
 	}
 	switch o.Reduce {
 	case contract.Concat:
@@ -60,23 +62,34 @@ func naiveOutput(o contract.Output, k int, shards [][][]byte) []naiveRow {
 		})
 		return all[:min(len(all), int(o.Keep))]
 	}
+	if all == nil {
+		return nil
+	}
 	var result naiveRow
 	for column := range o.Length {
-		var cells []naiveCell
+		cells := make([]*naiveCell, len(shards))
 		for _, row := range all {
-			cells = append(cells, row.cells[column])
+			cells[row.shard] = &row.cells[column]
 		}
-		result.cells = append(result.cells, naiveColumn(o.Reduce, cells))
+		result.cells = append(result.cells, *naiveColumn(o.Reduce, cells))
 	}
 	return []naiveRow{result}
 }
 
-func naiveColumn(reducer contract.Reducer, cells []naiveCell) naiveCell {
+func naiveColumn(reducer contract.Reducer, cells []*naiveCell) *naiveCell {
+	var present []naiveCell
+	for _, cell := range cells {
+		if cell != nil {
+			present = append(present, *cell)
+		}
+	}
 	switch {
+	case present == nil:
+		return nil
 	case reducer == contract.Min:
-		return slices.MinFunc(cells, naiveCell.compare)
+		return new(slices.MinFunc(present, naiveCell.compare))
 	case reducer == contract.Max:
-		return slices.MaxFunc(cells, naiveCell.compare)
+		return new(slices.MaxFunc(present, naiveCell.compare))
 	case len(cells) == 1:
 		return cells[0]
 	}
@@ -85,10 +98,12 @@ func naiveColumn(reducer contract.Reducer, cells []naiveCell) naiveCell {
 		k *= 2
 	}
 	left, right := naiveColumn(reducer, cells[:k]), naiveColumn(reducer, cells[k:])
-	if left.integer != nil {
-		return naiveCell{integer: new(big.Int).Add(left.integer, right.integer)}
+	if left == nil || right == nil {
+		return cmp.Or(left, right)
+	} else if left.integer != nil {
+		return &naiveCell{integer: new(big.Int).Add(left.integer, right.integer)}
 	}
-	return naiveCell{float: left.float + right.float}
+	return &naiveCell{float: left.float + right.float}
 }
 
 // naiveEncoding returns the root's encoding, or false if a sum overflowed.

@@ -23,6 +23,7 @@ import (
 type Value struct {
 	outputs []contract.Output
 	tables  []Table // one for each output
+	failed  failures
 }
 
 // Leaf returns one shard's value, from the files it wrote, in contract order.
@@ -68,34 +69,39 @@ func (v *Value) Digest(output int) contract.Digest { return v.tables[output].dig
 // MemoryBytes returns about how much memory the value takes.
 func (v *Value) MemoryBytes() int {
 	const tableBytes = 128
-	size := 0
+	size := cap(v.failed.first) * contract.ValueBytes
 	for _, t := range v.tables {
 		size += tableBytes + (cap(t.words)+cap(t.highs))*contract.ValueBytes
 	}
 	return size
 }
 
-// shape gives v one table for each output, keeping any memory that it has.
-func (v *Value) shape(outputs []contract.Output) {
+// shape gives v one table for each output and no failed shard, keeping any memory that it has.
+func (v *Value) shape(outputs []contract.Output, mayFail uint64) {
+	v.failed.reset(mayFail)
 	v.outputs, v.tables = outputs, resize(v.tables, len(outputs))
 }
 
 func (v *Value) set(from *Value) {
-	v.shape(from.outputs)
-	for i, source := range from.tables {
-		t := &v.tables[i]
-		t.typ, t.length = source.typ, source.length
-		t.isFiles, t.digest = source.isFiles, source.digest
-		t.words = append(t.words[:0], source.words...)
-		t.highs = append(t.highs[:0], source.highs...)
+	v.shape(from.outputs, from.failed.allowed)
+	v.failed.absorb(&from.failed)
+	for i := range from.tables {
+		v.tables[i].set(&from.tables[i])
 	}
+}
+
+func (t *Table) set(source *Table) {
+	t.typ, t.length = source.typ, source.length
+	t.isFiles, t.digest = source.isFiles, source.digest
+	t.words = append(t.words[:0], source.words...)
+	t.highs = append(t.highs[:0], source.highs...)
 }
 
 func (v *Value) setLeaf(c *contract.Contract, files [][]byte) error {
 	if len(files) != len(c.Outputs) {
 		return fmt.Errorf("%d outputs were written, not %d", len(files), len(c.Outputs))
 	}
-	v.shape(c.Outputs)
+	v.shape(c.Outputs, c.MayFail)
 	for i, output := range c.Outputs {
 		if err := v.tables[i].setLeaf(output, files[i]); err != nil {
 			return fmt.Errorf("output %s %w", output.Name, err)

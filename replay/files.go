@@ -28,7 +28,7 @@ func WithoutFiles(ctx context.Context, export *bundle.Export, share, left []bund
 func hasFiles(ctx context.Context, dir string, block reduce.Block, value *reduce.Value) bool {
 	for name, table := range value.Outputs() {
 		if want, isFiles := table.Digest(); isFiles {
-			digests, err := inputs.KeptFolder(filepath.Join(dir, name)).Digests(ctx, block.Start, block.End())
+			digests, err := inputs.KeptFolder(filepath.Join(dir, name)).DigestsWithout(value.FailedShards())(ctx, block.Start, block.End())
 			if err != nil || contract.JoinAll(digests) != want {
 				return false
 			}

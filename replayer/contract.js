@@ -8,7 +8,7 @@ import { Reader, demand, sha256, u64 } from "./bytes.js";
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
  *   args: string[], inputs: Input[], outputs: Output[], scratchBytes?: number, revisedSandbox?: true,
- *   shardClocks?: true, table?: {rows: number, columns: string[]}}} Contract
+ *   shardClocks?: true, mayFail?: number, stdout?: string, onlyShards?: number[], table?: {rows: number, columns: string[]}}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
  */
 
@@ -44,6 +44,7 @@ export function decodeContract(bytes) {
   demand(version !== 2 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
   validate(contract);
   validateTable(contract);
+  validateOnlyShards(contract);
   return contract;
 }
 
@@ -73,6 +74,14 @@ function readClauses(r, contract, exactSizes) {
       contract.scratchBytes = body.u64();
       demand(contract.scratchBytes >= 1 && contract.scratchBytes <= 2 ** 31, "the scratch limit is out of range");
       demand(!contract.inputs.some(({ name }) => /^(dev|in|out|tmp)$/.test(name)), "an input has a name of the root's");
+    } else if (key === "may-fail" && contract.shardClocks) {
+      contract.mayFail = body.u64();
+      demand(contract.mayFail >= 1 && contract.mayFail <= 2 ** 22, "the number of shards that may fail is out of range");
+    } else if (key === "stdout" && contract.shardClocks) {
+      contract.stdout = body.text();
+      validateNames([{ name: contract.stdout }]);
+    } else if (key === "only-shards" && contract.shardClocks) {
+      contract.onlyShards = list(body, () => body.u64());
     } else if (input) {
       input.source = { contract: body.hash(), output: body.text(), shards: body.u64() };
       demand((exactSizes.get(input.name) ?? 0) <= input.source.shards * MAX_FILE_BYTES, `${input.name} is too large`);
@@ -141,6 +150,15 @@ function validateTable({ table, inputs, shards }) {
   table.columns.forEach((name, i) => {
     demand(Buffer.byteLength(name) <= 200 && !/[{}]/.test(name), "a column has a wrong name");
     demand(Buffer.from(table.columns[i - 1] ?? "").compare(Buffer.from(name)) < 0, "a column is empty or out of order");
+  });
+}
+
+/** @param {Contract} contract */
+function validateOnlyShards({ onlyShards, shards, table }) {
+  if (!onlyShards) return;
+  demand(shards <= onlyShards.length && onlyShards.length <= 10000, "it lists a wrong number of shards");
+  onlyShards.forEach((index, i) => {
+    demand(index > (onlyShards[i - 1] ?? -1) && index < (table?.rows ?? 2 ** 30), "a listed shard is out of order or range");
   });
 }
 

@@ -4,17 +4,20 @@ import { MAX_VALUES } from "./contract.js";
 import { below, digestOf, hasOneRow, hashIn, rows } from "./tree.js";
 
 /**
+ * @typedef {import("./contract.js").Contract} Contract
  * @typedef {import("./contract.js").Output} Output
  * @typedef {import("./tree.js").Cell} Cell
  * @typedef {import("./tree.js").Value} Value
  */
 
 const MAX_INTEGER_BYTES = 14;
+const FAILED_SHARDS = "failed shards";
 
-/** @param {Output[]} outputs @param {Value} value */
-export function encodeValue(outputs, value) {
-  const bytes = Buffer.alloc(value.reduce((size, cells) => size + (cells.length + 1) * MAX_INTEGER_BYTES, 0));
+/** @param {Contract} contract @param {Value} value */
+export function encodeValue({ outputs, mayFail }, { failed, tables: value }) {
+  const bytes = Buffer.alloc([failed, ...value].reduce((size, cells) => size + (cells.length + 1) * MAX_INTEGER_BYTES, 0));
   let at = 0;
+  if (mayFail) for (const n of [failed.length, ...failed.slice(0, mayFail + 1)]) at = writeInteger(bytes, at, BigInt(n));
   outputs.forEach((output, i) => {
     if (output.reduce === "files") {
       at = writeInteger(bytes, at + bytes.write(hashIn(value[i]), at, "hex"), BigInt(value[i][1]));
@@ -36,15 +39,24 @@ function writeInteger(bytes, at, n) {
   return at + 1;
 }
 
-/** @param {Output[]} outputs @param {number} shards @param {Buffer} bytes @returns {Value} */
-export function decodeValue(outputs, shards, bytes) {
+/**
+ * Reads a subtree of a job that has a result, so it refuses one with more failed shards than the job allows.
+ * @param {Contract} contract @param {import("./contract.js").Span} span @param {Buffer} bytes @returns {Value}
+ */
+export function decodeValue({ outputs, mayFail }, { start, size }, bytes) {
   const r = new Reader(bytes);
-  const value = outputs.map((output) => readOutput(r, output, shards));
+  const count = mayFail ? Number(readInteger(r)) : 0;
+  demand(count >= 0 && count <= (mayFail ?? 0), "it has an impossible number of failed shards");
+  const failed = Array.from({ length: count }, () => Number(readInteger(r)));
+  failed.forEach((shard, i) => {
+    demand(shard > (failed[i - 1] ?? start - 1) && shard < start + size, "a failed shard is out of order or range");
+  });
+  const tables = outputs.map((output) => readOutput(r, output, size - count));
   r.end();
-  return value;
+  return { failed, tables };
 }
 
-/** @param {Reader} r @param {Output} output @param {number} shards */
+/** @param {Reader} r @param {Output} output @param {number} shards those that did not fail */
 function readOutput(r, output, shards) {
   const { name, type, length, reduce, keep, maxBytes } = output;
   if (maxBytes) {
@@ -52,8 +64,8 @@ function readOutput(r, output, shards) {
     demand(size >= 0 && size <= BigInt(shards) * BigInt(maxBytes), `${name} has an impossible size`);
     return digestOf(hash, size);
   }
-  const rowCount = hasOneRow(output) ? 1 : Number(readInteger(r));
-  const mostRows = reduce === "top" ? keep : MAX_VALUES / length;
+  const rowCount = hasOneRow(output) ? Math.min(shards, 1) : Number(readInteger(r));
+  const mostRows = Math.min(shards, 1) * (reduce === "top" ? keep : MAX_VALUES / length);
   demand(rowCount >= 0 && rowCount <= mostRows, `${name} has an impossible number of rows`);
 
   const addends = BigInt(reduce === "sum" ? shards : 1);
@@ -82,18 +94,22 @@ function readInteger(r) {
   }
 }
 
-/** @param {string} contractHash @param {Output[]} outputs @param {Value} root */
-export function resultHash(contractHash, outputs, root) {
-  return hexHash("tidepool/1/result/", Buffer.from(contractHash, "hex"), encodeValue(outputs, root));
+/** @param {string} contractHash @param {Contract} contract @param {Value} root */
+export function resultHash(contractHash, contract, root) {
+  return hexHash("tidepool/1/result/", Buffer.from(contractHash, "hex"), encodeValue(contract, root));
 }
 
 /** @param {Output[]} outputs @param {Value} root */
-export function outputsJSON(outputs, root) {
+export function outputsJSON(outputs, { failed, tables: root }) {
   const members = outputs.map((output, i) => {
     if (output.reduce === "files") return `"${output.name}":[["${hashIn(root[i])}","${root[i][1]}"]]`;
     const rowTexts = rows(output, root[i]).map((row) => `[${row.map(cellJSON).join()}]`);
     return `"${output.name}":[${rowTexts.join()}]`;
   });
+  if (failed.length > 0) {
+    const place = outputs.filter(({ name }) => name < FAILED_SHARDS).length;
+    members.splice(place, 0, `"${FAILED_SHARDS}":[${failed.map((shard) => `["${shard}"]`).join()}]`);
+  }
   return `{${members.join()}}\n`;
 }
 

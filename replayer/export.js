@@ -15,7 +15,7 @@ import { ARCHIVE, Archive } from "./zip.js";
  * @typedef {import("./contract.js").Span & {encoding: Buffer}} Subtree
  * @typedef {{folder: string, contract: Contract, kernel: Buffer, submitted: Buffer,
  *   inputs: import("./inputs.js").Stored[]}} Recipe What it takes to run the export's own job, or a source.
- * @typedef {Recipe & {seal: Seal, subtrees: Subtree[], sources: Map<string, Recipe>}} Parts
+ * @typedef {Recipe & {seal: Seal, subtrees: Subtree[], failed: number[], sources: Map<string, Recipe>}} Parts
  * @typedef {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} Part Reads and checks one.
  * @typedef {{archive: Archive, unread: Set<string>, part: Part, sources: Map<string, Recipe>, begun: Set<string>,
  *   held: Map<string, Buffer>, folders: Map<string, import("./inputs.js").Stored>, leftOut: Map<string, number>}} Reading
@@ -75,7 +75,7 @@ function readParts(archive) {
 
   for (const name of unread) throw new Refusal(name, "it does not belong in this export");
   checking(ARCHIVE, () => archive.checkContainer());
-  return { ...recipe, seal, subtrees, sources };
+  return { ...recipe, seal, subtrees, failed: root.failed, sources };
 }
 
 /** @param {Reading} reading @param {string} folder @param {string} contractHash @returns {Recipe} */
@@ -163,17 +163,18 @@ function readSubtrees(seal, contract, bytes) {
   const hash = hexHash("tidepool/1/subtrees/", ...subtrees.map(({ encoding }) => sha256(encoding)));
   demand(hash === seal.subtrees, "its subtrees are not those in the seal");
   const root = foldSubtrees(contract, subtrees);
-  demand(resultHash(seal.contract, contract.outputs, root) === seal.result, "it does not fold to the seal's result");
+  demand(root.failed.length <= (contract.mayFail ?? 0), "more shards have failed than may");
+  demand(resultHash(seal.contract, contract, root) === seal.result, "it does not fold to the seal's result");
   return { subtrees, root };
 }
 
 /** @param {Contract} contract @param {Subtree[]} subtrees */
-function foldSubtrees({ outputs, shards }, subtrees) {
+function foldSubtrees(contract, subtrees) {
   const byStart = new Map(subtrees.map((subtree) => [subtree.start, subtree]));
   try {
-    return fold(outputs, { start: 0, size: shards }, ({ start, size }) => {
+    return fold(contract.outputs, { start: 0, size: contract.shards }, ({ start, size }) => {
       const subtree = byStart.get(start);
-      return subtree?.size === size ? decodeValue(outputs, size, subtree.encoding) : undefined;
+      return subtree?.size === size ? decodeValue(contract, subtree, subtree.encoding) : undefined;
     });
   } catch (error) {
     throw error instanceof Overflow ? new Invalid(error.message) : error;

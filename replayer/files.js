@@ -117,10 +117,13 @@ function readInto(descriptor, buffer) {
   return moved;
 }
 
-/** The log is no part of any result, so it is dropped. @param {FileSystem} fs @param {Descriptor} descriptor @param {Buffer} buffer */
+/**
+ * The log is no part of any result, so it is dropped.
+ * @param {FileSystem} fs @param {Descriptor} descriptor @param {Buffer} buffer @returns {number}
+ */
 function writeFrom(fs, descriptor, buffer) {
   const { node } = descriptor;
-  if (node.type === CONSOLE) return buffer.length;
+  if (node.type === CONSOLE) return descriptor.copy ? writeFrom(fs, descriptor.copy, buffer) : buffer.length;
   const start = descriptor.append ? node.size : Number(descriptor.position);
   const end = start + buffer.length;
   if (end > node.size) fs.resize(node, end);

@@ -19,11 +19,11 @@ function digestAt(digests, file) {
  */
 export function checkDigests(input, count, output, bytes) {
   demand(bytes.length === count * DIGEST_BYTES, "it does not have one digest for each file");
-  const [root] = fold([output], { start: 0, size: count }, ({ start, size: files }) => {
+  const { tables: [root] } = fold([output], { start: 0, size: count }, ({ start, size: files }) => {
     if (files > 1) return undefined;
     const { hash, size } = digestAt(bytes, start);
     demand(size <= (output.maxBytes ?? 0), "a file is past its source's bound");
-    return [digestOf(hash, size)];
+    return { failed: [], tables: [digestOf(hash, size)] };
   });
   const same = root[0] === BigInt(`0x${input.hash}`) && Number(root[1]) === input.size;
   demand(same, "its digests do not make the contract's");

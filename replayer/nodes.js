@@ -4,7 +4,7 @@ import { Failure } from "./tree.js";
 
 /**
  * @typedef {{read?: boolean, write?: boolean, append?: boolean, preopened?: string}} Flags
- * @typedef {Flags & {node: Node, position: bigint, mark?: {cookie: number, name: string}}} Descriptor
+ * @typedef {Flags & {node: Node, position: bigint, copy?: Descriptor, mark?: {cookie: number, name: string}}} Descriptor
  * @typedef {{root: Node, nextInode: number, read: (input: number, buffer: Buffer, at: number) => void}} Inputs
  *   The folder /in, in which only the templates differ from shard to shard.
  */
@@ -131,6 +131,12 @@ export class FileSystem {
   create(name) {
     if (this.out.files.size >= MAX_NAMES) throw new Failure("/out has too many names");
     return this.link(this.out, name, new Node(FILE, this.newInode()));
+  }
+
+  /** Has a file get all that is written to standard output, whatever becomes of its name. @param {Node} node */
+  copyStdoutTo(node) {
+    node.holders++;
+    this.get(1).copy = { node, append: true, position: 0n };
   }
 
   /** Gives a file a name, which any other file loses. @param {Node} folder @param {string} name @param {Node} file */

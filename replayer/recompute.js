@@ -9,7 +9,7 @@ import { SUBMITTED, compileSubmitted } from "./submitted.js";
 
 /**
  * @typedef {import("./contract.js").Span & {reason: string}} Mismatch
- * @typedef {(recipe: import("./export.js").Recipe) => WebAssembly.Module} Compile
+ * @typedef {(recipe: import("./export.js").Recipe) => Pick<import("./worker.js").Job, "module" | "admitted">} Compile
  */
 
 /**
@@ -26,10 +26,13 @@ export async function findMismatch(claimed, threads, onProgress) {
     if (!admitted.has(submitted)) admitted.set(submitted, admit(submitted));
     if (!admitted.get(submitted)?.equals(kernel)) throw new Refusal(folder + SUBMITTED, "admitting it does not give kernel.wasm");
   }
-  const mismatch = await recompute(claimed, ({ kernel }) => compile(kernel), threads, onProgress);
+  const mismatch = await recompute(claimed, ({ kernel }) => ({ module: compile(kernel) }), threads, onProgress);
   if (mismatch) return mismatch;
   /** @type {Compile} */
-  const asSubmitted = ({ submitted, contract }) => compileSubmitted(submitted, contract.memoryBytes);
+  const asSubmitted = ({ submitted, kernel, contract }) => ({
+    module: compileSubmitted(submitted, contract.memoryBytes),
+    admitted: contract.mayFail ? compile(kernel) : undefined,
+  });
   const other = await recompute(claimed, asSubmitted, threads, onProgress);
   if (other) throw new Refusal(SUBMITTED, `it does not compute what kernel.wasm does, from shard ${other.start} on`);
 }
@@ -53,7 +56,7 @@ function recompute(claimed, moduleOf, threads, onProgress) {
 async function recomputeIn(folder, claimed, moduleOf, threads, onProgress) {
   const { path, subtrees } = claimed;
   /** @param {import("./export.js").Recipe} recipe @returns {import("./worker.js").Job} */
-  const jobOf = (recipe) => ({ contract: recipe.contract, inputs: recipe.inputs, module: moduleOf(recipe) });
+  const jobOf = (recipe) => ({ contract: recipe.contract, inputs: recipe.inputs, ...moduleOf(recipe) });
   const sources = new Map([...claimed.sources].map(([hash, source]) => [hash, jobOf(source)]));
   const options = { workerData: { job: jobOf(claimed), sources, path, folder, threads }, resourceLimits: RESOURCE_LIMITS };
   const script = new URL("worker.js", import.meta.url);

@@ -1,6 +1,6 @@
 // spec.md: in "Replaying", the making of a source's file when a shard resolves its name.
 import { hexHash } from "./bytes.js";
-import { Failure } from "./tree.js";
+import { Failure, WrongSource } from "./tree.js";
 
 /**
  * @typedef {{source: string, shard: number, output: string, hash: string, size: number}} Wanted
@@ -57,7 +57,7 @@ export class Workshop {
       this.store.put(made, bytes);
       if (output === file.output && made.hash === file.hash && made.size === file.size) wanted = bytes;
     }
-    if (!wanted) throw new Failure(`its source does not make file ${file.shard}`);
+    if (!wanted) throw new WrongSource(`its source does not make file ${file.shard}`);
     return wanted;
   }
 
@@ -68,7 +68,7 @@ export class Workshop {
         this.#mustQuit = restarts < 2 ** this.#waiters;
         return this.run(source, shard);
       } catch (error) {
-        if (error instanceof Failure) throw new Failure(`shard ${shard} of its source fails: ${error.message}`);
+        if (error instanceof Failure) throw new WrongSource(`shard ${shard} of its source fails: ${error.message}`);
         if (!(error instanceof Missing)) throw error;
         this.#obtain(error.file);
       }

@@ -35,6 +35,7 @@ async function replay(path, poolKey, threads) {
     return UNTRUE;
   }
   report(`Match: all ${contract.shards} shards were run again with both kernels, and give this result hash.`);
+  if (claimed.failed.length > 0) report(`MISSING: these shards failed, and added nothing to any output: ${claimed.failed.join(", ")}`);
   console.log(seal.result);
   return MATCH;
 }

@@ -28,6 +28,9 @@ const UNSUPPORTED = `fd_allocate fd_fdstat_set_rights fd_filestat_set_times fd_r
   path_filestat_set_times path_link path_readlink path_remove_directory path_symlink proc_raise
   sock_accept sock_recv sock_send sock_shutdown`.split(/\s+/);
 
+/** A failure that only the kernel as admitted can have. */
+export class TooDeep extends Failure {}
+
 /** Admission must have made the kernel, so a failure to compile it is a limit of Node's, and no verdict. @param {Uint8Array} kernel */
 export function compile(kernel) {
   let module;
@@ -48,9 +51,10 @@ export function compile(kernel) {
 
 /**
  * Returns the shard's file for each output, or throws its Failure. Any other error is this machine's, and no answer.
- * @param {Program} program @param {number} shard @returns {Buffer[]}
+ * @param {Program} program @param {number} index @returns {Buffer[]}
  */
-export function runShard({ contract, module, inputs }, shard) {
+export function runShard({ contract, module, inputs }, index) {
+  const shard = contract.onlyShards?.[index] ?? index;
   /** @type {Exports | undefined} */
   let kernel;
   const memory = new Memory(() => /** @type {Exports} */ (kernel).memory.buffer);
@@ -60,8 +64,9 @@ export function runShard({ contract, module, inputs }, shard) {
     ...timeCalls(memory, contract, shard),
     ...descriptorCalls(memory, fs),
     ...transferCalls(memory, fs),
-    ...(contract.scratchBytes ? workdirCalls(memory, fs, contract.revisedSandbox) : folderCalls(memory, fs)),
+    ...(contract.scratchBytes ? workdirCalls(memory, fs, contract.revisedSandbox, contract.stdout) : folderCalls(memory, fs)),
   };
+  if (contract.stdout && !contract.scratchBytes) fs.copyStdoutTo(fs.create(contract.stdout));
   try {
     kernel = /** @type {Exports} */ (new WebAssembly.Instance(module, { [WASI]: imports(calls) }).exports);
     if (kernel.memory.buffer.byteLength > contract.memoryBytes) throw new Failure("its memory starts past the limit");
@@ -71,7 +76,7 @@ export function runShard({ contract, module, inputs }, shard) {
   } catch (error) {
     const status = kernel?.tidepool_status?.value;
     if (status === STATUS_HOST_SHORT) throw new Error("this machine has too little memory for the kernel");
-    if (status === STATUS_TOO_DEEP) throw new Failure("its calls went too deep");
+    if (status === STATUS_TOO_DEEP) throw new TooDeep("its calls went too deep");
     if (error instanceof WebAssembly.RuntimeError) throw new Failure(`it trapped: ${error.message}`);
     if (!(error instanceof Exit)) throw error;
   }

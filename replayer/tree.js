@@ -6,11 +6,15 @@ import { MAX_VALUES } from "./contract.js";
  * @typedef {import("./contract.js").Output} Output
  * @typedef {import("./contract.js").Span} Span
  * @typedef {bigint | number} Cell An integer or an f64.
- * @typedef {Cell[][]} Value For each output, the cells of its rows, one row after another, or its digest.
+ * @typedef {{failed: number[], tables: Cell[][]}} Value The shards that failed; and for each output the cells of
+ *   its rows, one row after another, or its digest.
  */
 
 /** A shard's failure, which is the same on every machine. */
 export class Failure extends Error {}
+
+/** A source that does not make the file that a shard has opened. No job may go on without that shard. */
+export class WrongSource extends Error {}
 
 /** A sum or a concat that passed its limit. */
 export class Overflow extends Error {}
@@ -35,9 +39,9 @@ export const digestOf = (hash, size) => [BigInt(`0x${hash}`), BigInt(size)];
 /** @param {Cell[]} digest */
 export const hashIn = ([hash]) => hash.toString(16).padStart(64, "0");
 
-/** The value of one shard, from its file for each output. @param {Output[]} outputs @param {Buffer[]} files */
+/** The value of one shard, from its file for each output. @param {Output[]} outputs @param {Buffer[]} files @returns {Value} */
 export function leaf(outputs, files) {
-  return outputs.map((output, i) => {
+  const tables = outputs.map((output, i) => {
     const file = files[i];
     if (output.maxBytes) {
       if (file.length > output.maxBytes) throw new Failure(`${output.name} is past its bound`);
@@ -54,6 +58,20 @@ export function leaf(outputs, files) {
     if (!cells.every(isFiniteCell)) throw new Failure(`${output.name} holds an f64 that is not finite`);
     return output.reduce === "top" ? top(output, cells) : cells;
   });
+  return { failed: [], tables };
+}
+
+/**
+ * The value of one shard, which has no rows if it fails in a job that allows it.
+ * @param {import("./contract.js").Contract} contract @param {number} shard @param {() => Buffer[]} run @returns {Value}
+ */
+export function valueOfShard({ outputs, mayFail }, shard, run) {
+  try {
+    return leaf(outputs, run());
+  } catch (error) {
+    if (!mayFail || !(error instanceof Failure)) throw error;
+    return { failed: [shard], tables: outputs.map(({ maxBytes }) => (maxBytes ? digestOf(hexHash(""), 0) : [])) };
+  }
 }
 
 /** Relies on JavaScript's sort leaving equal rows in their order. @param {Output} output @param {Cell[]} cells */
@@ -64,6 +82,7 @@ function top(output, cells) {
 
 /** left ⊕ right, for one output. @param {Output} output @param {Cell[]} left @param {Cell[]} right @returns {Cell[]} */
 function join(output, left, right) {
+  if (left.length === 0 || right.length === 0) return left.length === 0 ? right : left;
   switch (output.reduce) {
     case "sum": {
       // Both cells are bigints, which add exactly, or both are f64s.
@@ -98,5 +117,6 @@ export function fold(outputs, { start, size }, known) {
   while (2 * k < size) k *= 2;
   const left = fold(outputs, { start, size: k }, known);
   const right = fold(outputs, { start: start + k, size: size - k }, known);
-  return outputs.map((output, i) => join(output, left[i], right[i]));
+  const tables = outputs.map((output, i) => join(output, left.tables[i], right.tables[i]));
+  return { failed: left.failed.concat(right.failed), tables };
 }

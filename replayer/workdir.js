@@ -87,9 +87,10 @@ function plant(fs) {
  * The calls that replace the usual ones.
  * @param {import("./memory.js").Memory} memory @param {import("./nodes.js").FileSystem} fs
  * @param {boolean} [revised] for a contract of version 4
+ * @param {string} [stdout] the name of the file that gets it
  * @returns {import("./process.js").Calls}
  */
-export function workdirCalls(memory, fs, revised) {
+export function workdirCalls(memory, fs, revised, stdout) {
   const { root, fixed } = plant(fs);
   if (revised) ["in", "out", "/", "."].forEach((name, i) => (fs.get(3 + i).preopened = name));
   /** @type {WeakSet<Node>} */
@@ -121,6 +122,7 @@ export function workdirCalls(memory, fs, revised) {
     if (++newNames > MAX_NEW_NAMES) throw new Failure("it made too many names");
     return fs.link(folder, name, Object.assign(make(fs.newInode()), { parent: folder }));
   };
+  if (stdout) fs.copyStdoutTo(create(walk(root, root, Buffer.from(`out/${stdout}`)), (inode) => new Node(FILE, inode)));
   /** @param {Walked} at */
   const remove = ({ folder, name, node }) => {
     newNames--;

@@ -53,6 +53,10 @@ func (s Sheet) framed(variants []client.Variant) Sheet {
 		parameters = slices.Sorted(maps.Keys(variants[0].Parameters))
 	}
 	before, after := slices.Concat([]string{"variant"}, parameters, []string{"state", "shards"}), []string{"job", "result_hash"}
+	someFailed := slices.ContainsFunc(variants, func(v client.Variant) bool { return len(v.FailedShards) > 0 })
+	if someFailed {
+		before = append(before, "failed_shards")
+	}
 	s.Header = slices.Concat(before, distinct(s.Header, slices.Concat(before, after)), after)
 	for i, v := range variants {
 		row, state, shards, hash := []string{strconv.Itoa(v.Number)}, string(v.State), v.ProvisionalShards, ""
@@ -68,7 +72,10 @@ func (s Sheet) framed(variants []client.Variant) Sheet {
 		if v.Dispute != nil {
 			state = "disputed"
 		}
-		s.Rows[i] = slices.Concat(row, []string{state, fmt.Sprint(shards)}, s.Rows[i], []string{v.ID, hash})
+		if row = append(row, state, fmt.Sprint(shards)); someFailed {
+			row = append(row, strconv.Itoa(len(v.FailedShards)))
+		}
+		s.Rows[i] = slices.Concat(row, s.Rows[i], []string{v.ID, hash})
 	}
 	return s
 }

@@ -52,6 +52,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "DISPUTED", job.Dispute.String())
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
+	writeField(w, "MISSING", job.Missing())
 	writeField(w, "under way", job.Underway.String())
 	writeTwoVotes(w, job.TwoVoteShards)
 	writeField(w, "second engine", describeSecondEngine(job.SecondEngine))
@@ -89,6 +90,7 @@ func writeJob(w io.Writer, job client.Job) {
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
 		writeOutput(w, name, job.Outputs[name], job.Columns[name])
 	}
+	writeTrace(w, job.Trace)
 	if log := strings.TrimRight(job.Log, "\n"); log != "" {
 		lines := strings.Split(cli.Lines(log), "\n")
 		fmt.Fprintf(w, "\nThe end of the shard's log:\n  | %s\n", strings.Join(lines[max(0, len(lines)-shownLogLines):], "\n  | "))

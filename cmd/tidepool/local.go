@@ -128,7 +128,7 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 	if err == nil {
 		runner.Cores, runner.Timeout = int(f.cores), cmp.Or(f.timeout, runner.Timeout)
 		if f.files != "" {
-			runner.Keep = compute.KeepIn(f.files)
+			runner.Keep, runner.Drop = compute.KeepIn(f.files), compute.DropFrom(f.files)
 		}
 	}
 	return runner, err

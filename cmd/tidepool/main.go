@@ -29,7 +29,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Flood studies", newDemoCommand(), newFloodCommand())
 
-	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand())
+	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand(), newRetryCommand())
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 

@@ -51,6 +51,9 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	if err == nil && o.name != "" {
 		err = job.KeepOutput(o.name)
 	}
+	if job.Missing() != "" && o.files+o.path+o.folder != "" {
+		cmd.PrintErrln("warning: shards are missing:", job.Missing())
+	}
 	switch {
 	case err != nil:
 		return err

@@ -44,7 +44,7 @@ func saveKeptFiles(cmd *cobra.Command, job client.Job, folder string) error {
 	}
 	job.Outputs = nil
 	return cli.Print(cmd, savedJob{job, folder, int64(size)}, func(w io.Writer) {
-		fmt.Fprintf(w, "wrote %s files into %s (%s), each checked against its hash\n", count(job.Shards*uint64(len(names))), folder, humanize.IBytes(size))
+		fmt.Fprintf(w, "wrote %s files into %s (%s), each checked against its hash\n", count((job.Shards-uint64(len(job.FailedShards)))*uint64(len(names))), folder, humanize.IBytes(size))
 		if job.State == client.Sealed {
 			writeField(w, "result hash", job.ResultHash.String())
 		}
@@ -56,6 +56,11 @@ func fetchKeptFiles(cmd *cobra.Command, job client.Job, names []string, folder s
 	for _, name := range names {
 		if err := compute.PrepareFolder(folder, name, job.Shards); err != nil {
 			return err
+		}
+		for _, shard := range job.FailedShards {
+			if err := compute.DropFrom(folder)(name, shard); err != nil {
+				return err
+			}
 		}
 	}
 	pool, err := connect()
@@ -73,7 +78,8 @@ func fetchKeptFiles(cmd *cobra.Command, job client.Job, names []string, folder s
 			return err
 		}
 		lacks := func(shard uint64) bool {
-			has := hasDigest(filepath.Join(folder, name, strconv.FormatUint(shard, 10)), files.Digests[shard])
+			_, hasFailed := slices.BinarySearch(job.FailedShards, shard)
+			has := hasFailed || hasDigest(filepath.Join(folder, name, strconv.FormatUint(shard, 10)), files.Digests[shard])
 			if has {
 				advance()
 			}

@@ -32,7 +32,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printJob(cmd, result)
+			return printJob(cmd, withTrace(cmd, job, result))
 		})
 	cmd.Long = "Run computes a job with no pool, and gives the result hash that any pool would."
 	local.register(cmd)
@@ -141,6 +141,7 @@ func localJob(file *jobfile.Job, c *contract.Contract, root *reduce.Value, err e
 	job := client.Job{ID: client.LocalID, Name: file.Name, State: client.Failed, Shards: c.Shards, ContractHash: c.Hash()}
 	failure, failed := errors.AsType[*compute.Failure](err)
 	timeout, timedOut := errors.AsType[*compute.Timeout](err)
+	excess, tooMany := errors.AsType[*reduce.TooManyFailures](err)
 	switch {
 	case err == nil:
 		job = client.Computed(file.Name, c, root)
@@ -149,6 +150,8 @@ func localJob(file *jobfile.Job, c *contract.Contract, root *reduce.Value, err e
 		job.FailedShard, job.Failure, job.Log = &failure.Shard, failure.Reason, string(failure.Log)
 	case timedOut:
 		job.FailedShard, job.Failure, job.Log = &timeout.Shard, timeout.Reason(), string(timeout.Log)
+	case tooMany:
+		job.FailedShard, job.Failure = &excess.Shard, excess.Error()
 	case isJobsFault(err):
 		job.Failure = err.Error()
 	default:

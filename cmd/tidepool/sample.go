@@ -60,12 +60,16 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 		s.scratchBytes = max(s.scratchBytes, bytes)
 		return nil
 	}
-	shard := rand.N(file.Contract.Shards)
+	shard, failures := rand.N(file.Contract.Shards), uint64(0)
 	for ; s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
 		before := s
 		leaf, _, err := compute.ShardWithOptions(ctx, program, file.Contract, shard, options)
-		if err != nil {
+		if compute.IsAllowed(file.Contract, err) && failures < sampleShards {
+			s, failures = before, failures+1
+			s.shards-- // it does not count, but its time does
+			continue
+		} else if err != nil {
 			return before, err
 		}
 		if s.shards == 0 {
@@ -146,7 +150,7 @@ func (s sample) checkConcats(c *contract.Contract) error {
 	const risk = 1e-4
 	for _, o := range c.Outputs {
 		each := uint64(s.fewestRows[o.Name] * o.RowBytes())
-		if o.Reduce == contract.Concat && math.Pow(risk, 1/float64(s.shards))*float64(each*c.Shards) > contract.MaxConcatBytes {
+		if o.Reduce == contract.Concat && math.Pow(risk, 1/float64(s.shards))*float64(each*(c.Shards-min(c.MayFail, c.Shards))) > contract.MaxConcatBytes {
 			return fmt.Errorf("output %s would pass its limit of %s: each of %d shards that were tried wrote at least %s, so at most %s shards fit. Use fewer shards or rows, or another reduce",
 				o.Name, humanize.IBytes(contract.MaxConcatBytes), s.shards, humanize.IBytes(each), count(contract.MaxConcatBytes/each))
 		}

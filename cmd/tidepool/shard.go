@@ -29,6 +29,7 @@ type shardReport struct {
 	Seed         contract.Hash  `json:"seed"`
 	Failure      string         `json:"failure,omitempty"`
 	Log          string         `json:"log"`
+	Trace        []string       `json:"trace,omitempty"`
 	Outputs      reduce.Outputs `json:"outputs,omitempty"`
 	Comparison   verdicts       `json:"comparison,omitempty"`
 }
@@ -113,6 +114,9 @@ func runShard(cmd *cobra.Command, file *jobfile.Job, runner *compute.Runner, sha
 	default:
 		return runErr
 	}
+	if failure, failed := errors.AsType[*compute.Failure](runErr); failed && file != nil {
+		report.Trace = traceTrap(cmd, file, shard, failure.Reason, runner.Timeout)
+	}
 	if err := cli.Print(cmd, report, func(w io.Writer) { report.write(w, c) }); err != nil {
 		return err
 	}
@@ -129,6 +133,7 @@ func (r shardReport) write(w io.Writer, c *contract.Contract) {
 			writeTable(w, output.Name, r.Outputs[output.Name])
 		}
 	}
+	writeTrace(w, r.Trace)
 	if log := strings.TrimRight(r.Log, "\n"); log != "" {
 		fmt.Fprintf(w, "\nLog:\n  | %s\n", strings.ReplaceAll(cli.Lines(log), "\n", "\n  | "))
 	}

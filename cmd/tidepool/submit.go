@@ -28,6 +28,7 @@ func newSubmitCommand() *cobra.Command {
 				warnIfAlike := watchSameness(cmd, file)
 				job, err = waitForJob(cmd, pool, job.ID, "shards")
 				warnIfAlike(job.Outputs)
+				job = withTrace(cmd, file, job)
 			}
 			if err != nil {
 				return err

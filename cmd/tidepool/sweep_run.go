@@ -142,7 +142,7 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 	}
 	for i, v := range variants {
 		if v.failed = cmp.Or(v.failed, errs[i]); v.failed == nil {
-			v.failed = v.folder.Add(block, values[i])
+			v.failed = cmp.Or(v.folder.Add(block, values[i]), v.folder.CheckFailures())
 		}
 	}
 	return nil

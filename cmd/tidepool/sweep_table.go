@@ -81,6 +81,11 @@ func judgeSweep(cmd *cobra.Command, c *contract.Contract, variants []client.Vari
 		cmd.PrintErrln("warning: the variants differ in their shards:", advice)
 	}
 	for _, v := range variants {
+		if v.Missing() != "" {
+			cmd.PrintErrf("warning: shards of variant %d are missing: %s\n", v.Number, v.Missing())
+		}
+	}
+	for _, v := range variants {
 		if err := faultOf(v.Job); err != nil {
 			return cli.AfterResult(fmt.Errorf("variant %d (%s): %w", v.Number, strings.Join(jobfile.Assignments(v.Parameters), ", "), err))
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/syspath"
+	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sheet"
 )
 
@@ -46,6 +47,12 @@ func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []f
 		if h := sheet.ReadHistogram(name, job.Outputs[name]); h != nil {
 			paths, sheets = append(paths, filepath.Join(folder, strings.TrimSuffix(name, "histogram")+"quantiles.csv")), append(sheets, h.Quantiles(quantiles))
 		}
+	}
+	failedPath := filepath.Join(folder, reduce.FailedShardsTable+".csv")
+	if len(job.FailedShards) > 0 {
+		paths, sheets = append(paths, failedPath), append(sheets, sheet.Of("", reduce.TableOfShards(job.FailedShards), []string{"shard"}))
+	} else {
+		_ = os.Remove(failedPath) // an earlier job's
 	}
 	for i, path := range paths {
 		if filepath.Dir(path) != filepath.Clean(folder) || slices.ContainsFunc(paths[:i], func(other string) bool { return strings.EqualFold(other, path) }) {

@@ -101,6 +101,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	workdirExportVectors(t, save)
 	clockExportVectors(t, save)
 	levelExportVectors(t, save)
+	failureExportVectors(t, save)
 	return vectors
 }
 

@@ -98,7 +98,7 @@ func contractVectors() (vectors []contractVector) {
 	refuse("version 2 with no input", bytes.Replace(plainContract(1, contract.I64, 1, contract.Sum).Encode(), []byte("/1/"), []byte("/2/"), 1))
 	spoil("an unknown kind", func(c *contract.Contract) { c.Inputs[0].Kind = "link" })
 	spoil("too many bytes in folders", func(c *contract.Contract) { c.Inputs[1].Kind, c.Inputs[1].Size = contract.Folder, 1<<38 })
-	return slices.Concat(vectors, clauseVectors(), tableVectors(), workdirVectors(), clockVectors())
+	return slices.Concat(vectors, clauseVectors(), tableVectors(), workdirVectors(), clockVectors(), failureVectors())
 }
 
 func raw[T int64 | float64](values ...T) hexBytes {
@@ -135,7 +135,7 @@ func treeVectors() (vectors []treeVector) {
 	add("two rows for a sum", i64, 1, contract.Sum, raw[int64](1), raw[int64](1, 2), nil)
 	add("half a row", i64, 2, contract.Concat, raw[int64](1, 2, 3))
 	add("a NaN in a row that is not kept", f64, 2, contract.Top, nil, raw(4, 0, 3, 0, 2, 0, 1, math.NaN()))
-	return append(vectors, keptTreeVectors()...)
+	return slices.Concat(vectors, keptTreeVectors(), failureTreeVectors())
 }
 
 func valueVectors() (vectors []valueVector) {
@@ -156,5 +156,5 @@ func valueVectors() (vectors []valueVector) {
 	add("-1 rows", true, i64, contract.Concat, "\x01")
 	add("more rows than keep", true, i64, contract.Top, "\x08\x00\x00\x00\x00")
 	add("-0 before +0 in a top", true, f64, contract.Top, "\x04"+string(raw(math.Copysign(0, -1), 0)))
-	return append(vectors, digestVectors()...)
+	return slices.Concat(vectors, digestVectors(), failureValueVectors())
 }

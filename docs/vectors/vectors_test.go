@@ -138,16 +138,18 @@ func computeTree(v treeVector) treeAnswer {
 		for _, file := range files {
 			outputs = append(outputs, file)
 		}
-		if err := folder.AddShard(outputs); err != nil && !errors.Is(err, reduce.ErrOverflow) {
+		if err := folder.AddShard(outputs); err != nil && !errors.Is(err, reduce.ErrOverflow) && folder.AddFailure() != nil {
 			return treeAnswer{FailedShard: &shard}
 		}
 	}
-	root, err := folder.Value()
-	if err != nil {
+	root, err := folder.Root()
+	if excess, tooMany := errors.AsType[*reduce.TooManyFailures](err); tooMany {
+		return treeAnswer{FailedShard: new(int(excess.Shard))}
+	} else if err != nil {
 		return treeAnswer{Overflow: errors.Is(err, reduce.ErrOverflow)}
 	}
 	return treeAnswer{
-		Root: hex.EncodeToString(root.Encode()), OutputsJSON: string(must(json.Marshal(root.Outputs()))) + "\n", ResultHash: reduce.ResultHash(c, root),
+		Root: hex.EncodeToString(root.Encode()), OutputsJSON: string(must(json.Marshal(root.OutputsAndFailures()))) + "\n", ResultHash: reduce.ResultHash(c, root),
 	}
 }
 

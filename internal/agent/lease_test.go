@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,14 +188,39 @@ func TestShardsThatGiveNoValue(t *testing.T) {
 	}
 }
 
+func TestOnlyAShardsOwnFailureIsAllowed(t *testing.T) {
+	c := *testContract
+	c.MayFail = 1
+	block := reduce.Block{Start: 4, Level: 2}
+	answerTo := func(last error) (answer *wire.Answer, err error) {
+		results := newResults(&Job{Contract: &c}, block)
+		_, _ = results.add(7, resultOf(7), last)
+		_, _ = results.add(6, sandbox.Result{Outputs: [][]byte{{1}}}, nil)
+		_, _ = results.add(5, resultOf(5), nil)
+		return results.add(4, sandbox.Result{}, &sandbox.Failure{Reason: "trapped"})
+	}
+	answer, _ := answerTo(nil)
+	if value, err := reduce.Decode(&c, block, answer.GetValue()); err != nil || !slices.Equal(value.FailedShards(), []uint64{4, 6}) {
+		t.Errorf("got %v, %v", answer, err)
+	}
+	for cause, kind := range map[error]wire.Answer_Kind{sandbox.ErrTimeout: wire.Answer_KIND_TIMED_OUT, sandbox.ErrCrashed: wire.Answer_KIND_CRASHED} {
+		if answer, _ := answerTo(cause); answer.GetKind() != kind || answer.Shard != 7 {
+			t.Errorf("%v: got %v", cause, answer)
+		}
+	}
+	if answer, _ := answerTo(sandbox.ErrHost); answer != nil {
+		t.Errorf("a machine that is short of memory has answered %v", answer)
+	}
+}
+
 func TestOverflowIsAnAnswer(t *testing.T) {
 	c := &contract.Contract{Shards: 4, Outputs: []contract.Output{{Name: "x", Type: contract.F64, Length: 1, Reduce: contract.Sum}}}
 	huge := sandbox.Result{Outputs: [][]byte{binary.LittleEndian.AppendUint64(nil, math.Float64bits(math.MaxFloat64))}}
-	folder, block := reduce.NewFolder(c, 0), reduce.Block{Level: 2}
-	if answer := fold(folder, block, huge); answer != nil {
+	results := newResults(&Job{Contract: c}, reduce.Block{Level: 2})
+	if answer := results.fold(&ending{result: huge}); answer != nil {
 		t.Fatalf("answered after one shard: %v", answer)
 	}
-	if answer := fold(folder, block, huge); answer.GetKind() != wire.Answer_KIND_OVERFLOW {
+	if answer := results.fold(&ending{result: huge}); answer.GetKind() != wire.Answer_KIND_OVERFLOW {
 		t.Fatalf("got %v", answer)
 	}
 }

@@ -35,6 +35,7 @@ type results struct {
 type ending struct {
 	result sandbox.Result
 	answer *wire.Answer
+	failed bool // in a job that allows it, so that the block goes on
 }
 
 func (e ending) bytes() int64 {
@@ -62,6 +63,8 @@ func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Ans
 	switch failure, failed := errors.AsType[*sandbox.Failure](err); {
 	case IsMachinesFault(err):
 		return nil, err
+	case failed && r.job.Contract.MayFail > 0:
+		end = ending{failed: true}
 	case failed:
 		end.answer = failureAnswer(shard, failure.Reason, failure.Log)
 	case errors.Is(err, sandbox.ErrTimeout):
@@ -90,7 +93,7 @@ func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Ans
 func (r *results) foldFrom(end ending) (*wire.Answer, error) {
 	for {
 		if end.answer == nil {
-			end.answer = fold(r.folder, r.block, end.result)
+			end.answer = r.fold(&end)
 			if err := r.keepFiles(end); err != nil {
 				r.folder = nil
 				return nil, err
@@ -115,6 +118,9 @@ func (r *results) keepFiles(end ending) error {
 	if r.cargo == nil || end.answer.GetKind() != wire.Answer_KIND_VALUE {
 		return nil
 	}
+	if end.failed {
+		end.result.Outputs = make([][]byte, len(r.job.Contract.Outputs))
+	}
 	items := wire.AppendFiles(nil, r.job.Contract, end.result.Outputs)
 	if end.answer.GetValueBytes() > 0 {
 		items = wire.AppendPacked(items, end.answer.Value)
@@ -124,15 +130,22 @@ func (r *results) keepFiles(end ending) error {
 	return r.cargo.add(items)
 }
 
-// fold adds the result of a block's next shard, and returns the block's answer once it is known.
-func fold(folder *reduce.Folder, block reduce.Block, result sandbox.Result) *wire.Answer {
-	shard := folder.Next()
-	if err := folder.AddShard(result.Outputs); err != nil && !errors.Is(err, reduce.ErrOverflow) {
-		return failureAnswer(shard, err.Error(), result.Log)
-	} else if err == nil && folder.Next() < block.End() {
+// fold adds the block's next shard, whose outputs may show that it has failed. It returns the block's answer once that is known.
+func (r *results) fold(end *ending) *wire.Answer {
+	var err error
+	if !end.failed {
+		err = r.folder.AddShard(end.result.Outputs)
+		end.failed = err != nil && !errors.Is(err, reduce.ErrOverflow)
+	}
+	if end.failed && r.job.Contract.MayFail == 0 {
+		return failureAnswer(r.folder.Next(), err.Error(), end.result.Log)
+	} else if end.failed {
+		err = r.folder.AddFailure()
+	}
+	if err == nil && r.folder.Next() < r.block.End() {
 		return nil
 	}
-	value, err := folder.Encode()
+	value, err := r.folder.Encode()
 	if err != nil {
 		return answerOf(wire.Answer_KIND_OVERFLOW, []byte(err.Error()))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -87,7 +88,14 @@ func (s *server) getKeptFile(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.end = r.start + 1
+	if r.end = r.start + 1; r.job.contract.MayFail > 0 {
+		job, err := s.withFailedShards(c, r.job)
+		if c.releaseOutputs(); err != nil {
+			return nil, err
+		} else if slices.Contains(job.FailedShards, r.start) {
+			return nil, refuse(http.StatusNotFound, "shard %d of job %s failed, so it has no file", r.start, job.ID)
+		}
+	}
 	return s.keptDownload(c, r, filename(r.job.view, fmt.Sprintf("-%s-%d.bin", r.output, r.start))), nil
 }
 

@@ -41,6 +41,9 @@ func (s *server) addKeptInputs(c *call, wanted map[string]client.KeptInput, term
 			if root, err = s.rootOf(c, job); err != nil {
 				return nil, err
 			}
+			if err := jobfile.CheckSource(terms, root); err != nil {
+				return nil, invalid("input %q: %v", input.Name, err)
+			}
 			sources = append(sources, jobfile.Source{Job: job.view.ID, OutputsHash: contract.HashOf(root.Encode())})
 		}
 		terms.Inputs[i], order.KeptBy[i] = inputs.KeptInput(job.contract, kept.Output, root.Digest(output)), job.id

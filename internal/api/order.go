@@ -25,6 +25,7 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 		return nil, invalid("limits.memory must be %s", jobfile.MemoryForm)
 	}
 	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory, Workdir: submission.Workdir}
+	spec.MayFail, spec.Stdout, spec.OnlyShards = submission.MayFail, submission.Stdout, submission.OnlyShards
 	if spec.ScratchBytes, ok = jobfile.ParseScratch(string(submission.Limits.Scratch)); !ok && submission.Limits.Scratch != "" {
 		return nil, invalid("limits.scratch must be %s", jobfile.ScratchForm)
 	} else if ok && !spec.Workdir {
@@ -58,7 +59,7 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 		terms.Inputs[i].Template = true
 	}
 	terms.Table, terms.RevisedSandbox = submission.Table, submission.RevisedSandbox
-	if submission.ShardClocks {
+	if submission.ShardClocks || terms.NeedsVersion5() {
 		terms.UseShardClocks()
 	}
 	return terms, invalidIf(terms.Validate())

@@ -44,9 +44,20 @@ func (s *server) withOutputs(c *call, job snapshot) (_ client.Job, err error) {
 			return client.Job{}, valueErr
 		case value != nil:
 			job.view.Outputs, job.view.Columns, job.view.ProvisionalShards = value.Outputs(), viewColumns(job.record.Settings), provisional
+			job.view.FailedShards = value.FailedShards()
 		}
 		return s.withReceipt(job), nil
 	}
+}
+
+// withFailedShards reads a job's outputs for that list alone, if it may have one. The ledger knows no value.
+func (s *server) withFailedShards(c *call, job snapshot) (client.Job, error) {
+	if job.view.Members != nil || job.contract.MayFail == 0 || job.record.Result == nil {
+		return s.withReceipt(job), nil
+	}
+	view, err := s.jobWithOutputs(c)
+	view.Outputs, view.Columns, view.ProvisionalShards = nil, nil, 0
+	return view, err
 }
 
 func (s *server) valueOf(c *call, job snapshot) (value *reduce.Value, provisional uint64, err error) {
@@ -123,6 +134,9 @@ func filename(job client.Job, extension string) string {
 		trust = "disputed"
 	} else if job.ProvisionalShards > 0 || !job.State.Ended() {
 		trust = "provisional"
+	}
+	if len(job.FailedShards) > 0 {
+		trust += "-incomplete"
 	}
 	return job.ID + "-" + trust + extension
 }

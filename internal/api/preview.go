@@ -14,11 +14,15 @@ const (
 	previewRows    = 5
 	previewColumns = 8
 	previewPoints  = 160
+	previewShards  = 20
 )
 
 type preview struct {
-	ProvisionalShards uint64          `json:"provisional_shards,omitempty"`
-	Outputs           []outputPreview `json:"outputs"`
+	ProvisionalShards uint64 `json:"provisional_shards,omitempty"`
+	// FailedShards has the first few of the FailedCount that the outputs lack.
+	FailedShards []uint64        `json:"failed_shards,omitempty"`
+	FailedCount  int             `json:"failed_count,omitempty"`
+	Outputs      []outputPreview `json:"outputs"`
 }
 
 type outputPreview struct {
@@ -39,7 +43,8 @@ type outputPreview struct {
 
 func (s *server) getPreview(c *call) (any, error) {
 	job, err := s.jobWithOutputs(c)
-	result := preview{ProvisionalShards: job.ProvisionalShards, Outputs: []outputPreview{}}
+	result := preview{ProvisionalShards: job.ProvisionalShards, Outputs: []outputPreview{}, FailedCount: len(job.FailedShards)}
+	result.FailedShards = job.FailedShards[:min(len(job.FailedShards), previewShards)]
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
 		result.Outputs = append(result.Outputs, previewOf(name, job.Outputs[name], job.Columns[name]))
 	}

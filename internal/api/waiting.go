@@ -75,8 +75,10 @@ func (s *server) getJob(c *call) (any, error) {
 	}
 	job, err := s.readJob(c, c.PathValue("job"), c.lists)
 	hasResult := job.view.Members == nil && job.record.GetResult() != nil
-	if err != nil || !hasResult || !c.isOn("outputs") || outputBytes(job) > waitersOutputBytes {
-		return s.withReceipt(job), err
+	if err != nil {
+		return nil, err
+	} else if !hasResult || !c.isOn("outputs") || outputBytes(job) > waitersOutputBytes {
+		return s.withFailedShards(c, job)
 	}
 	whole, err := s.withOutputs(c, job)
 	return download{"application/json", "", whole.WriteJSON}, err

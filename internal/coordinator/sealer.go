@@ -82,11 +82,11 @@ type sealer struct {
 	mendingUntil time.Duration
 }
 
-// An overflow says that the shards before end cannot be added up. A liar can make any sum overflow,
+// An overflow says that the shards before end cannot be added up, or have too many that failed. A liar can make any sum overflow,
 // so it ends its job only once they are all settled, and only if no block has been overturned since.
 type overflow struct {
 	end, overturns uint64
-	err            error
+	failure        *schema.Failure
 }
 
 func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
@@ -131,8 +131,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.Screening():
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}})
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
-		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
-		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: j.ID(), Failure: s.overflow.failure}}})
 	case r.searchesSources(s):
 	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
 	case complete:
@@ -204,7 +203,7 @@ func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed 
 			continue
 		case errors.Is(err, reduce.ErrOverflow):
 			if s.overflow == nil || piece.Span.End() < s.overflow.end {
-				s.overflow = &overflow{piece.Span.End(), overturns, err}
+				s.overflow = &overflow{piece.Span.End(), overturns, made.Failure()}
 			}
 			continue
 		case !errors.Is(err, keeper.ErrLost):
@@ -256,15 +255,15 @@ func (r *sealing) inherits(j *ledger.Job, piece ledger.Piece) bool {
 }
 
 func (s *sealer) mayTry(now time.Duration) bool {
-	return now >= s.nextTrial && s.overflow == nil && s.job.Unsettled() > 0 && s.job.FoldedPages() > 2*s.triedPages
+	return now >= s.nextTrial && s.overflow == nil && s.job.Unsettled() > 0 && s.job.FoldedPages() > keeper.TrialAfter(s.job.Contract(), s.triedPages)
 }
 
-// trialChores add up the job's first pages each time that they have doubled. So a job that must overflow ends early.
+// trialChores add up the job's first pages as they grow in number. So a job that must overflow ends early.
 // That is a step of its own, since a merge could drop a page under it.
 func (r *sealing) trialChores(s *sealer, now time.Duration) []*Chore {
 	s.nextTrial, s.nextFold = now+trialInterval, 0
 	pages := s.job.KeptPieces()
-	if len(pages) <= max(1, 2*s.triedPages) {
+	if len(pages) <= keeper.TrialAfter(s.job.Contract(), s.triedPages) {
 		return nil
 	}
 	s.triedPages = len(pages)

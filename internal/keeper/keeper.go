@@ -120,14 +120,18 @@ func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value
 	if err != nil {
 		return nil, err
 	}
-	return folder.Value()
+	return folder.Root()
 }
 
 // FoldFirst is [Keeper.Fold] for a running job, whose pieces may be merged and dropped meanwhile.
-// It stops before the first that has gone, and says how many shards it has. With none, the value is nil.
+// It stops before the first that has gone or has a failed shard too many, and says how many shards it has. With none, the value is nil.
 func (k Keeper) FoldFirst(c *contract.Contract, pieces []ledger.Piece) (value *reduce.Value, shards uint64, err error) {
 	folder := reduce.NewFolder(c, 0)
+	var failed uint64
 	_, err = k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}, fetched: make([][]byte, len(pieces))}, func(piece ledger.Piece, value []byte) error {
+		if failed += reduce.CountFailures(c, value); failed > c.MayFail {
+			return nil
+		}
 		return addWithinLimit(folder, piece, value)
 	})
 	if err != nil && !errors.Is(err, ErrLost) {
@@ -157,6 +161,10 @@ func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 	}
 	if errors.Is(err, reduce.ErrOverflow) && o.Word == (contract.Hash{}) {
 		o.Word = ledger.Word(o.Inputs, fmt.Append(nil, o.Piece, err))
+	}
+	if excess, ok := errors.AsType[*reduce.TooManyFailures](err); ok {
+		o.FailedShard = &excess.Shard
+		o.Word = ledger.Word(o.Word, fmt.Append(nil, excess.Shard))
 	}
 	if err != nil {
 		o.fail(err)
@@ -199,7 +207,10 @@ func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 		} else if piece.Object == nil && plan.Sent == nil && !piece.Inherited {
 			o.LoggedBytes += uint64(len(value))
 		}
-		return addWithinLimit(folder, piece, value)
+		if err := addWithinLimit(folder, piece, value); err != nil || task.Product != Root && task.Product != Trial {
+			return err
+		}
+		return folder.CheckFailures()
 	})
 	if err != nil {
 		return err

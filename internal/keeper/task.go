@@ -192,6 +192,8 @@ type Outcome struct {
 	Piece   int
 	// AlsoLost says how far after a lost piece there are others.
 	AlsoLost []int
+	// FailedShard is set with an overflow that is a [reduce.TooManyFailures].
+	FailedShard *uint64
 }
 
 var (
@@ -224,6 +226,20 @@ func (o *Outcome) Err() error {
 		return nil
 	}
 	return trouble{o.Trouble, causes[o.Cause]}
+}
+
+// Failure returns what an outcome that has overflowed does to its job.
+func (o *Outcome) Failure() *schema.Failure {
+	return &schema.Failure{Shard: o.FailedShard, OneTooMany: o.FailedShard != nil, Text: []byte(o.Trouble + "\n")}
+}
+
+// TrialAfter returns how many first pages a job must pass for its next [Trial]. Only that counts its failed
+// shards, so a job that allows some has one sooner. Its trials then read nine times its pages in all, and not twice.
+func TrialAfter(c *contract.Contract, triedPages int) int {
+	if c.MayFail > 0 {
+		return triedPages + triedPages/8
+	}
+	return max(1, 2*triedPages)
 }
 
 func (o *Outcome) fail(err error) {

@@ -10,7 +10,7 @@ import { decodeValue, encodeValue, outputsJSON, resultHash } from "../encoding.j
 import { openExport } from "../export.js";
 import { MAX_ENTRIES, MAX_INDEX_BYTES, decodeIndex } from "../inputs.js";
 import { findMismatch } from "../recompute.js";
-import { Failure, Overflow, fold, leaf } from "../tree.js";
+import { Failure, Overflow, fold, valueOfShard } from "../tree.js";
 
 /** @param {string} name */
 const vectorPath = (name) => fileURLToPath(new URL(`../../docs/vectors/${name}`, import.meta.url));
@@ -28,7 +28,7 @@ const checks = {
   contracts(v) {
     if (v.refuse) return assert.throws(() => decodeContract(unhex(v.contract)), Invalid);
     const { memory_bytes: memoryBytes, scratch_bytes: scratchBytes, ...others } = v.fields;
-    const { revised_sandbox: revisedSandbox, shard_clocks: shardClocks, outputs, ...fields } = others;
+    const { revised_sandbox: revisedSandbox, shard_clocks: shardClocks, may_fail: mayFail, only_shards: onlyShards, outputs, ...fields } = others;
     const withKeep = outputs.map((/** @type {any} */ { max_bytes: maxBytes, ...output }) =>
       maxBytes ? { type: "", length: 0, keep: 0, maxBytes, ...output } : { keep: 0, ...output },
     );
@@ -39,6 +39,8 @@ const checks = {
       ...(scratchBytes && { scratchBytes }),
       ...(revisedSandbox && { revisedSandbox }),
       ...(shardClocks && { shardClocks }),
+      ...(mayFail && { mayFail }),
+      ...(onlyShards && { onlyShards }),
       memoryBytes,
       outputs: withKeep,
     });
@@ -53,25 +55,27 @@ const checks = {
     assert.deepEqual([levels.length, levels[0], levels.at(-1)], [v.count, v.level, v.last_level]);
   },
   trees(v) {
-    const { outputs, shards } = decodeContract(unhex(v.contract));
+    const contract = decodeContract(unhex(v.contract));
+    const { outputs, shards } = contract;
     let shard = -1;
     const reduce = () =>
       fold(outputs, { start: 0, size: shards }, ({ size }) =>
-        size === 1 ? leaf(outputs, v.files[++shard].map(unhex)) : undefined,
+        size === 1 ? valueOfShard(contract, ++shard, () => v.files[shard].map(unhex)) : undefined,
       );
     if (v.overflow) return assert.throws(reduce, Overflow);
+    if ("failed_shard" in v && contract.mayFail) return assert.equal(reduce().failed[contract.mayFail], v.failed_shard);
     if ("failed_shard" in v)
       return assert.throws(reduce, (error) => error instanceof Failure && shard === v.failed_shard);
     const root = reduce();
-    assert.equal(encodeValue(outputs, root).toString("hex"), v.root);
+    assert.equal(encodeValue(contract, root).toString("hex"), v.root);
     assert.equal(outputsJSON(outputs, root), v.outputs_json);
-    assert.equal(resultHash(hexHash(unhex(v.contract)), outputs, root), v.result_hash);
+    assert.equal(resultHash(hexHash(unhex(v.contract)), contract, root), v.result_hash);
   },
   values(v) {
-    const { outputs, shards } = decodeContract(unhex(v.contract));
-    const decode = () => decodeValue(outputs, shards, unhex(v.root));
+    const contract = decodeContract(unhex(v.contract));
+    const decode = () => decodeValue(contract, { start: 0, size: contract.shards }, unhex(v.root));
     if (v.refuse) return assert.throws(decode, Invalid);
-    assert.equal(encodeValue(outputs, decode()).toString("hex"), v.root);
+    assert.equal(encodeValue(contract, decode()).toString("hex"), v.root);
   },
   async exports(v) {
     const replay = async () => findMismatch(openExport(vectorPath(v.file)), 1);

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A twist picks one of the wrong answers to a shard. Liars with the same twist agree.
@@ -42,11 +44,25 @@ func newLiar(in *standIn, generation int) *liar {
 
 func (l *liar) awake() bool { return l.in.fleet.sinceReady() >= l.in.seat.Liars.After.Duration }
 
-// rework may falsify a shard's outputs. It reports whether to answer without the seat's delay.
-func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
+// rework may falsify how a shard has ended. It reports whether to answer without the seat's delay.
+// In a job that lets shards fail, it also hides failures, and liars who act alike claim that every other shard has failed.
+func (l *liar) rework(shard agent.Shard, result *sandbox.Result, ending *error) (hurry bool) {
+	c := shard.Job.Contract
+	if _, failed := errors.AsType[*sandbox.Failure](*ending); *ending != nil && (!failed || c.MayFail == 0) {
+		return false
+	}
 	chosen, hurry := l.choose(wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}, shard.Index)
-	if chosen != 0 {
-		outputs[0] = falsify(shard.Job.Contract.Outputs[0], outputs[0], chosen)
+	switch {
+	case chosen == 0:
+	case *ending != nil:
+		*result, *ending = sandbox.Result{}, nil
+		for _, output := range c.Outputs {
+			result.Outputs = append(result.Outputs, falsify(output, make([]byte, output.RowBytes()), chosen))
+		}
+	case c.MayFail > 0 && chosen < firstFlakyTwist && shard.Index%2 == 0:
+		*ending = &sandbox.Failure{Reason: "exited with status 1"}
+	default:
+		result.Outputs[0] = falsify(c.Outputs[0], result.Outputs[0], chosen)
 	}
 	return hurry
 }

@@ -204,7 +204,7 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	endTurn := in.fleet.turns.take(shard.Job.ContractHash, takes)
 	result, err := in.fleet.kernels.Run(ctx, shard)
 	endTurn()
-	if err == nil && in.seat.LiesOn(shard.Engine) && in.liar.rework(shard, result.Outputs) {
+	if in.seat.LiesOn(shard.Engine) && in.liar.rework(shard, &result, &err) {
 		takes = 0
 	}
 	if in.fleet.config.Profile.ShardTime.Duration > 0 {

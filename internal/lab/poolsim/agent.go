@@ -228,7 +228,7 @@ func (a *agent) trusted() bool {
 // send signs afresh, as an agent does, since a new epoch gives it another key.
 func (a *agent) send(answer *wire.Answer) {
 	answer = a.voteKey.Sign(a.f.analystOf(answer.Lease.Block.Job).contract.Hash(), &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Value: answer.Value})
-	if a.f.forgetful && !a.f.s.healed && a.f.s.chance(0.2) || a.f.analystOf(answer.Lease.Block.Job).large {
+	if a.f.forgetful && !a.f.s.healed && a.f.s.chance(0.2) || a.f.analystOf(answer.Lease.Block.Job).large && len(answer.Value) > wire.InlineValueBytes {
 		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac, ValueBytes: uint64(len(answer.Value))}
 	}
 	answer.RunSeconds = float32(math.Exp2(float64(int8(answer.Mac[0])) / 4)) // noise, from a nanosecond to a century

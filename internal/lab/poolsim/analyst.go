@@ -93,7 +93,7 @@ func (a *analyst) askStatus(p *process) {
 			if j == nil {
 				s.violate("promise 2: %s does not know %s's job", p.name, a.name)
 			}
-			if j.Accepted() < atLeast || hadEnded && j.State() != schema.State_STATE_SEALED {
+			if j.Accepted() < atLeast || hadEnded && j.State() != a.endState() {
 				s.violate("promise 4: %s's job went back from %d to %d shards", a.name, atLeast, j.Accepted())
 			}
 			s.count("status")
@@ -104,9 +104,9 @@ func (a *analyst) askStatus(p *process) {
 			if j.State() == schema.State_STATE_SCREENED {
 				p.core().Propose(&schema.Command{Op: &schema.Command_Seal{Seal: a.id}}, nil)
 			}
-			if j.State() == schema.State_STATE_SEALED && !a.sawEnd {
-				s.count("job sealed")
-				s.note("%s's job is sealed", a.name)
+			if j.State() == a.endState() && !a.sawEnd {
+				s.count(map[bool]string{false: "job sealed", true: "job with too many failed shards"}[a.mustFail()])
+				s.note("%s's job has ended", a.name)
 				a.sawEnd = true
 			}
 		})
@@ -133,6 +133,9 @@ func (a *analyst) checkApplied(l *ledger.Ledger, index uint64) {
 	}
 	a.checkCrated(l, j, index)
 	if j.Running() || j.State() == schema.State_STATE_SCREENED { // which promises nothing
+		return
+	} else if a.mustFail() {
+		a.checkFailure(l, j)
 		return
 	}
 	if j.State() != schema.State_STATE_SEALED || !bytes.Equal(j.Result().Hash, a.want[:]) {

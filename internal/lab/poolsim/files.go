@@ -21,7 +21,10 @@ func (j *job) drawFiles() {
 }
 
 // fileOf is empty for some shards. A liar's others are wrong.
-func fileOf(shard uint64, skew int64) []byte {
+func (j *job) fileOf(shard uint64, skew int64) []byte {
+	if j.fails(shard, skew) {
+		return nil
+	}
 	return bytes.Repeat(fmt.Append(nil, "the cells of ", shard, skew), int(shard%7))
 }
 
@@ -84,7 +87,7 @@ func (a *analyst) checkFiles(p *process, j *ledger.Job) {
 	files, err := k.ListFiles(a.contract, len(a.contract.Outputs)-1, p.core().Ledger().CratedRuns(j, 0, a.contract.Shards))
 	if err == nil {
 		err = k.ReadFiles(files, func(file []byte) error {
-			if bytes.Equal(file, fileOf(shard, 0)) {
+			if bytes.Equal(file, a.fileOf(shard, 0)) {
 				right++
 			}
 			shard++

@@ -26,6 +26,7 @@ type job struct {
 	// large says that its values are objects.
 	large bool
 	want  contract.Hash
+	bad   []uint64 // the shards that fail
 	ids   []uint64 // one for each try at submitting it
 
 	// runs counts the shards that agents have run, and confirmed those that two have.
@@ -64,6 +65,7 @@ func newJob(s *sim, number int) job {
 		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 64, Reduce: contract.Top, Keep: pick[uint32](&s.world, 1, 1<<15)})
 	}
 	j.drawFiles()
+	j.drawFailures()
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
 	return j
@@ -79,14 +81,18 @@ func (j *job) outputsOf(shard uint64, skew int64) [][]byte {
 	outputs[0] = binary.LittleEndian.AppendUint64(nil, 1<<shard+uint64(skew))
 	outputs[1] = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, math.Float64bits(1/float64(shard+3))), int(j.contract.Outputs[1].Length))
 	if j.contract.KeepsFiles() {
-		outputs[len(outputs)-1] = fileOf(shard, skew)
+		outputs[len(outputs)-1] = j.fileOf(shard, skew)
 	}
 	return outputs
 }
 
 func (j *job) fold(folder *reduce.Folder, end uint64, skew int64) *reduce.Value {
 	for shard := folder.Next(); shard < end; shard++ {
-		if err := folder.AddShard(j.outputsOf(shard, skew)); err != nil {
+		add := folder.AddFailure
+		if !j.fails(shard, skew) {
+			add = func() error { return folder.AddShard(j.outputsOf(shard, skew)) }
+		}
+		if err := add(); err != nil {
 			panic(err)
 		}
 	}
@@ -122,6 +128,10 @@ func (h ownShelf) Get(name objects.Name) ([]byte, error) { return h.read(name) }
 func (a *analyst) checkStored(p *process) {
 	l, store := p.core().Ledger(), p.node.Store()
 	j, blob := l.Job(a.id), l.Blob(a.contract.Kernel)
+	if a.mustFail() {
+		a.checkFailure(l, j)
+		return
+	}
 	if j == nil || j.Running() || blob == nil {
 		a.s.violate("promise 2: %s has lost %s's sealed job or its kernel", p.name, a.name)
 	}

@@ -47,8 +47,8 @@ type sim struct {
 	tightUntil time.Duration
 	tightRoom  uint64
 
-	// forFiles has draws of its own, so that a seed whose jobs keep no files runs as if none could.
-	forFiles *rand.Rand
+	// These have draws of their own, so that a seed whose jobs keep no files, and let no shard fail, runs as if none could.
+	forFiles, forFailures *rand.Rand
 	// flipped says that a bit has flipped in some server's memory.
 	flipped bool
 	// replacing says that the operator is changing the members, or restoring the pool.
@@ -60,7 +60,7 @@ type sim struct {
 type Options struct {
 	// LogOnly runs a plain counter in place of the pool, for more seeds a second.
 	LogOnly bool
-	// NoFiles has no job keep files, and changes no other draw.
+	// NoFiles has no job keep files or let shards fail, and changes no other draw.
 	NoFiles bool
 	// NoLoad makes no part slow or overloaded, and changes no other draw.
 	NoLoad bool
@@ -96,7 +96,7 @@ func newSim(seed uint64, options Options) *sim {
 		peers:     map[string]string{},
 	}
 	if !options.NoFiles {
-		s.forFiles = rand.New(rand.NewPCG(seed, 1))
+		s.forFiles, s.forFailures = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 	}
 	w := &s.world
 	s.size = pick(w, 3, 3, 5)

@@ -106,9 +106,9 @@ func (book *valueBook) fail(j *Job, failure *schema.Failure) error {
 		return ErrStale
 	}
 	j.record.Failure = failure.CloneVT()
-	// The leader names a shard only when it gives up on one that nobody could finish.
+	// Unless too many have failed, the leader names a shard only when it gives up on one that nobody could finish.
 	// That says nothing against the other shards, nor against this one with more time.
-	j.record.WorkKept = failure.Shard != nil && book.RulesVersion() >= 2
+	j.record.WorkKept = failure.Shard != nil && !failure.OneTooMany && book.RulesVersion() >= 2
 	book.endInFailure(j)
 	return nil
 }

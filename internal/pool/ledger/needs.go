@@ -136,7 +136,11 @@ func (c *clerk) KeptShards(j *Job) uint64 {
 	if c.RulesVersion() < 6 {
 		return j.SettledPrefix()
 	}
-	return j.prefix(func(b *block) bool { return hasValue(b) && (b.Settled || b.Accepted || b.Screened && j.Screening()) })
+	kept := j.prefix(func(b *block) bool { return hasValue(b) && (b.Settled || b.Accepted || b.Screened && j.Screening()) })
+	if j.record.Failure.GetOneTooMany() { // whose block has a value, as later ones may
+		return min(kept, j.record.Failure.GetShard())
+	}
+	return kept
 }
 
 // JobsKeepingShards counts an analyst's jobs that have failed for good, and stay in memory for the sake of their first shards.

@@ -4819,7 +4819,9 @@ type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *uint64                `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// The reason, a newline, and the end of the shard's log. Untrusted text.
-	Text          []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Text []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The shard is one more than the job allows to fail. The keepers have counted them.
+	OneTooMany    bool `protobuf:"varint,1400,opt,name=one_too_many,json=oneTooMany,proto3" json:"one_too_many,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4866,6 +4868,13 @@ func (x *Failure) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *Failure) GetOneTooMany() bool {
+	if x != nil {
+		return x.OneTooMany
+	}
+	return false
 }
 
 // One kept subtree of a job, with the blocks that it was cut into.
@@ -6252,10 +6261,13 @@ const file_record_proto_rawDesc = "" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\fR\x04seal\"B\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"e\n" +
 	"\aFailure\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\x04H\x00R\x05shard\x88\x01\x01\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\fR\x04textB\b\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\x12!\n" +
+	"\fone_too_many\x18\xf8\n" +
+	" \x01(\bR\n" +
+	"oneTooManyB\b\n" +
 	"\x06_shard\"\x80\x01\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +

@@ -11,7 +11,7 @@ const listedJobs = 500;
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
-/** @typedef {{provisional_shards?: number, missing?: string, outputs: Preview[]}} Previews */
+/** @typedef {{provisional_shards?: number, failed_shards?: number[], failed_count?: number, missing?: string, outputs: Preview[]}} Previews */
 
 // Provisional outputs cost the pool a fold, so they are fetched less often than progress.
 const provisionalMs = 15_000;
@@ -83,6 +83,9 @@ function notices(job, previews) {
     job.state === "screened" && element("p.notice.warning",
       "This result is screened, not sealed. ", element("code", `tidepool seal ${job.job}`), " buys the missing votes."),
     previews.missing && element("p.notice.warning", previews.missing),
+    previews.failed_shards && element("p.notice.warning",
+      `Shards are missing: ${count(previews.failed_count ?? 0)} failed, and added nothing to the outputs. ` +
+      `They are ${previews.failed_shards.join(", ")}${previews.failed_count === previews.failed_shards.length ? "" : " and others, which the CSV and JSON list"}.`),
     previews.provisional_shards && element("p.notice.warning",
       `The outputs below are provisional. They cover the first ${count(previews.provisional_shards)} shards.`),
   ];

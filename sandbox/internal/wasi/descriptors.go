@@ -10,7 +10,7 @@ import (
 type descriptor struct {
 	node               *node
 	readable, writable bool
-	appends            bool
+	appends, isStdout  bool
 	preopened          string // its name, if it is
 	position           uint64
 	lastListed         string // of a folder, whose position is then the cookie after that
@@ -163,6 +163,9 @@ func (s *System) fdWrite(d *descriptor, a *Args) Errno {
 	return s.transfer(d.writable, a, a.u32(3), func(buffer []byte) int {
 		if d.node == console {
 			s.appendLog(buffer)
+		}
+		if d.isStdout && s.printed != nil {
+			s.write(s.printed, new(s.printed.size()), buffer)
 		}
 		if d.node.kind == characterDevice {
 			return len(buffer)

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+	"regexp"
+	"strings"
+
+	"github.com/tetratelabs/wazero"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+)
+
+// Trace runs a kernel as it was submitted, since admission drops its names and moves its lines.
+// If it traps, that is returned with the calls that were under way, innermost first.
+func Trace(ctx context.Context, submitted []byte, system *wasi.System, pages uint32) (_ Trap, calls []string) {
+	kernel, err := newWazeroKernel(submitted, wazero.NewRuntimeConfig().WithCloseOnContextDone(true))
+	if err != nil {
+		return "", nil
+	}
+	defer kernel.Close()
+	made, err := kernel.NewMachine(system, pages)
+	if err != nil {
+		return "", nil
+	}
+	defer made.Close()
+	running, stop := context.WithCancel(made.(*wazeroMachine).ctx)
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
+	instance, err := kernel.runtime.InstantiateModule(running, kernel.compiled, wazeroInstance)
+	if err == nil {
+		defer instance.Close(running)
+		err = instance.ExportedFunction(rewrite.StartExport).CallWithStack(running, nil)
+	}
+	trap, trapped := wazeroError(err).(Trap)                         //nolint:errorlint // it is never wrapped
+	if failure, _ := system.Ended(); failure == string(trapMemory) { // a call was given a bad address
+		trap, trapped = trapMemory, true
+	}
+	if !trapped {
+		return "", nil
+	}
+	return trap, callsIn(err.Error(), kernel.compiled.Name())
+}
+
+// wazero gives its trace only as text: a line for each call, and under it those of the source, the innermost first.
+var tracedCall = regexp.MustCompile(`\n\t([^\t\n].*)\([a-z0-9,]*\).*(?:\n\t\t0x[0-9a-f]+: (.*?:\d+)(?::\d+)?(?: \(inlined\))?(?m:$))?`)
+
+func callsIn(text, module string) (calls []string) {
+	for _, found := range tracedCall.FindAllStringSubmatch(text, -1) {
+		name, line := strings.TrimPrefix(strings.TrimPrefix(found[1], module+"."), wasi.ModuleName+"."), found[2]
+		if number, isUnnamed := strings.CutPrefix(name, "$"); isUnnamed {
+			name = "function " + number
+		}
+		if line != "" {
+			name += ", at " + line
+		}
+		calls = append(calls, name)
+	}
+	return calls
+}
