@@ -55,6 +55,8 @@ type Job struct {
 	// TwoVoteShards counts a sealed job's shards that still rest on two votes. It falls as idle machines give them a third.
 	// It is nil if the pool does not know, as for an old job that release 0.5.0 had archived.
 	TwoVoteShards *uint64 `json:"two_vote_shards,omitempty"`
+	// Checks says how far a sealed job's checks have come.
+	Checks *Checks `json:"checks,omitempty"`
 	// SecondEngine is nil until the job has a sample for one, or distrusts an engine.
 	SecondEngine *SecondEngine `json:"second_engine,omitempty"`
 

@@ -134,6 +134,11 @@ func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel"})
 }
 
+// StartChecks has the checks of a sealed job or a set run at once, in the caller's share. They would otherwise wait for idle machines.
+func (c *Client) StartChecks(ctx context.Context, id string) (Job, error) {
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/checks"})
+}
+
 // Stop cancels a job, and returns a new one of only its first shards, which takes over their
 // work. That has the result of the shorter job submitted whole. A retry returns the same job.
 func (c *Client) Stop(ctx context.Context, id string, stop Stop) (Job, error) {

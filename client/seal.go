@@ -47,8 +47,19 @@ type SealCheck struct {
 	// TwoVoteShards still rest on two votes, if the seal stands. That has a signature of its own, so that earlier releases can check the first.
 	TwoVoteShards    *uint64 `json:"two_vote_shards,omitempty"`
 	TwoVoteSignature []byte  `json:"two_vote_signature,omitempty"`
+	// Checks says how far its checks have come, if the seal stands. That too has a signature of its own.
+	Checks          *Checks `json:"checks,omitempty"`
+	ChecksSignature []byte  `json:"checks_signature,omitempty"`
 	// PoolKeys are all that have signed for the pool, oldest first. The signature does not cover them.
 	PoolKeys []string `json:"pool_keys"`
+}
+
+// Checks counts the further runs that a sealed job is owed, in shards. A shard counts once for each kind of check.
+type Checks struct {
+	Done uint64 `json:"done"`
+	Left uint64 `json:"left"`
+	// Asked says that those which are left run in an analyst's share, and so wait for no idle machines.
+	Asked bool `json:"asked,omitempty"`
 }
 
 // Statement returns the text that the pool signs.
@@ -70,8 +81,15 @@ func (c SealCheck) TwoVoteStatement() []byte {
 	return fmt.Appendf(c.Statement(), "%d\n", *c.TwoVoteShards)
 }
 
+// ChecksStatement returns the text that the pool signs if it gives Checks.
+func (c SealCheck) ChecksStatement() []byte {
+	return fmt.Appendf(c.Statement(), "checks %d %d %t\n", c.Checks.Done, c.Checks.Left, c.Checks.Asked)
+}
+
 func (c SealCheck) isSignedBy(key ed25519.PublicKey) bool {
-	return ed25519.Verify(key, c.Statement(), c.Signature) && (c.TwoVoteShards == nil || ed25519.Verify(key, c.TwoVoteStatement(), c.TwoVoteSignature))
+	return ed25519.Verify(key, c.Statement(), c.Signature) &&
+		(c.TwoVoteShards == nil || ed25519.Verify(key, c.TwoVoteStatement(), c.TwoVoteSignature)) &&
+		(c.Checks == nil || ed25519.Verify(key, c.ChecksStatement(), c.ChecksSignature))
 }
 
 // CheckSeal asks a pool whether the seal of an export still stands. It needs no account:

@@ -67,8 +67,23 @@ func writeSealCheck(w io.Writer, check client.SealCheck) {
 	if check.Doubted > 0 {
 		writeField(w, "in doubt", count(check.Doubted)+" shards lost a voter who was caught or banned, and too few owners were left to confirm them: replay the export, or have another owner join")
 	}
+	writeChecks(w, check.Checks, check.Job)
 	writeTwoVotes(w, check.TwoVoteShards)
 	writeField(w, "checked at", check.CheckedAt.Format(time.RFC3339))
+}
+
+func writeChecks(w io.Writer, checks *client.Checks, job string) {
+	if checks == nil || checks.Done+checks.Left == 0 {
+		return
+	}
+	text := fmt.Sprintf("%s of %s are done", count(checks.Done), count(checks.Done+checks.Left))
+	switch {
+	case checks.Asked:
+		text += ", and the rest are under way"
+	case checks.Left > 0:
+		text += fmt.Sprintf("; `tidepool job check %s` starts the rest now", job)
+	}
+	writeField(w, "checks", text)
 }
 
 func writeTwoVotes(w io.Writer, shards *uint64) {

@@ -162,7 +162,7 @@ func viewRecord(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, reader st
 	}
 	switch job.State {
 	case client.Sealed:
-		job.ResultHash, job.TwoVoteShards = contract.Hash(j.Result().Hash), twoVoteShards(l, j)
+		job.ResultHash, job.TwoVoteShards, job.Checks = contract.Hash(j.Result().Hash), twoVoteShards(l, j), viewChecks(l, j)
 	case client.Failed:
 		job.WorkKept = j.WorkKept()
 		if j.FirstShardsKept() {

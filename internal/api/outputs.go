@@ -161,6 +161,7 @@ func (s *server) getExport(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.startChecksOfExport(c, job.id)
 	s.files.Supply(c.Context(), &source, job.record.Order.KeptBy...)
 	if job.contract.UploadedBytes() > uint64(outputBytes(job)) {
 		// The inputs come first, and may take hours. Others can have the room meanwhile.

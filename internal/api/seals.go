@@ -56,7 +56,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
 		}
 		j := l.Job(id)
-		check.State, check.TwoVoteShards, check.Doubted, done = client.SealUnknown, nil, 0, true
+		check.State, check.TwoVoteShards, check.Checks, check.Doubted, done = client.SealUnknown, nil, nil, 0, true
 		if j != nil && !j.Deleted() && len(j.Result().GetSeal()) > 0 {
 			recalled = recall(j, client.Job{ContractHash: contract.HashOf(j.Order().Contract), ResultHash: contract.Hash(j.Result().Hash)})
 		}
@@ -70,7 +70,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		case j.Deleted():
 			check.State = client.SealDeleted
 		default:
-			check.State, check.TwoVoteShards = client.SealStands, twoVoteShards(l, j)
+			check.State, check.TwoVoteShards, check.Checks = client.SealStands, twoVoteShards(l, j), viewChecks(l, j)
 			check.Rechecking, done = l.Rechecking(j, &search)
 			check.Doubted = l.Doubted(j)
 		}
@@ -92,6 +92,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	check.Signature = ed25519.Sign(s.SigningKey, check.Statement())
 	if check.TwoVoteShards != nil {
 		check.TwoVoteSignature = ed25519.Sign(s.SigningKey, check.TwoVoteStatement())
+	}
+	if check.Checks != nil {
+		check.ChecksSignature = ed25519.Sign(s.SigningKey, check.ChecksStatement())
 	}
 	return check, cmp.Or(err, s.checkSeals(recalled), s.checkGists(gists))
 }

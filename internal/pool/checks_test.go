@@ -19,6 +19,7 @@ import (
 func pairRig(t *testing.T, rules ledger.Rules, workers int) *rig {
 	rules.GambleLimit = 9
 	r := newRig(t, rules)
+	r.tuning.IdleCheckWait = 600 // the simulator's tests have the true wait
 	for i := range workers {
 		r.enrol(fmt.Sprint(i), "", true)
 	}

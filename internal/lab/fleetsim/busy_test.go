@@ -12,6 +12,7 @@ import (
 func neverIdle(liars ...fleet.Liars) *Sim {
 	config := warmFleet(40, 1)
 	config.Fleet.ShardTime.Duration, config.Fleet.Liars = 10*time.Second, liars
+	config.Tuning.IdleCheckWait = 600 // so that the first of a few jobs are overdue
 	return New(config)
 }
 
@@ -67,6 +68,7 @@ func TestAPoolThatIsNeverIdleComesToEverySmallJobsSample(t *testing.T) {
 	for _, leaderLasts := range []time.Duration{10 * wait, wait / 3} {
 		config := NewConfig(fleet.Profile{Agents: 20, Seed: 1, ShardTime: fleet.Duration{Duration: 15 * time.Second}})
 		config.Warm, config.Checked, config.Delays.Tick, config.Tuning.LongestCheckWait = true, false, time.Second, wait.Seconds()
+		config.Tuning.IdleCheckWait = 600
 		s := New(config)
 		for at := leaderLasts; at < 6*wait; at += leaderLasts {
 			s.After(at, s.FailOver)

@@ -124,7 +124,7 @@ func TestSpedUpRulesChargeTheNextJobForChecksAsAtTheTruePace(t *testing.T) {
 	const shards = 8000
 	checked := func(speedUp float64) uint64 {
 		config := warmFleet(100, 1)
-		config.Tuning.SpeedUp = speedUp
+		config.Tuning.SpeedUp, config.Tuning.IdleCheckWait = speedUp, 600
 		s := New(config)
 		first := s.Submit(Order{Shards: shards})
 		s.Finish(first)

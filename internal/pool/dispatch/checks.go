@@ -192,7 +192,7 @@ func (d *Dispatcher) visitCheck(c *check) {
 		return
 	}
 	d.sendChecks(a)
-	if p := c.round.purse; !c.sent && !c.awaitsCredit && d.checksAreOverdue() {
+	if p := c.round.purse; p != nil && !c.sent && !c.awaitsCredit {
 		c.awaitsCredit, p.unfunded = true, append(p.unfunded, c)
 	}
 }

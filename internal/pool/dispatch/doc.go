@@ -34,7 +34,7 @@
 //   - Machines that have long gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
-//   - Sealed jobs: checks.go has blocks run once more, rounds.go says which, and checkshare.go finds them time on a busy pool.
+//   - Sealed jobs: checks.go has blocks run once more, checkturns.go and rounds.go say which, and checkshare.go finds them time on a busy pool.
 //   - Few owners: closing.go and pairing.go.
 //   - Large inputs: crew.go and loading.go.
 //   - A leader that is short of CPU: pace.go and prefetch.go.

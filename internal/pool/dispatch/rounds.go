@@ -11,7 +11,7 @@ import (
 )
 
 // A round is one pass over the blocks of a sealed job that are owed one kind of check. It logs each page that
-// it has finished, so a new leader repeats only those that were open. The newest jobs have their rounds first.
+// it has finished, so a new leader repeats only those that were open.
 
 const (
 	mostRounds = 64
@@ -19,8 +19,10 @@ const (
 	checksPerSlot, leastChecks = 4, 256
 	// They draw, and look at, so many checks a second. That is a small part of the leader's time.
 	checkDrawsPerSecond, checkVisitsPerSecond = 25_000, 100_000
-	// An open check is looked at, and a round logs what it has, every roundPeriod seconds. A report may take reportPatience to be applied.
+	// A round logs what it has every roundPeriod seconds. A report may take reportPatience to be applied.
 	roundPeriod, reportPatience = 0.5, 30
+	// An open check is looked at as often, or checksPerShard times in a shard's time, and at least every longestVisitPeriod seconds.
+	longestVisitPeriod = 5
 	// A round lists no more blocks once it has had to leave mostSkipped.
 	mostSkipped = 8
 	// A job that still needs checks after a round rests for firstRoundRest seconds, doubled each time up to longestRoundRest.
@@ -34,48 +36,31 @@ const (
 
 // checking is the dispatcher's part that has sealed jobs checked.
 type checking struct {
-	// due are the jobs that wait for a round, the next one last. Each kind has its own line and room, so that none can crowd out another.
-	due    [len(ledger.CheckKinds)][]turn
+	turns  checkTurns
+	rounds []*round
+	// purses are those of the rounds that may take busy slots.
 	purses []*purse
-	// resting are the jobs that must wait for a time, in the order of that.
-	resting []turn
-	rounds  []*round
-	// hasTurn is set for all of those.
-	hasTurn map[turnKey]bool
-	// The jobs before the serial unlisted may have been sealed under earlier leaders. They get their turns once no other of some kind is due.
+	// The jobs before the serial unlisted may have been sealed under earlier leaders, and have yet to get their turns.
 	unlisted uint64
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
-	// leftFor counts the seconds since no check was left to do. It includes those of earlier leaders, up to the date tookOverOn.
-	leftFor    float64
-	tookOverOn int64
 	// paused says that only firm checks should start. calmFrom is when that ends, even if jobs still run.
 	paused   bool
 	calmFrom float64
 }
 
-func (s *checking) enqueue(t turn) { s.due[t.kind] = append(s.due[t.kind], t) }
-
-func (s *checking) hasWork() bool {
-	return len(s.rounds) > 0 || s.unlisted > 0 || slices.ContainsFunc(s.due[:], func(line []turn) bool { return len(line) > 0 })
-}
-
-type turnKey struct {
-	id   uint64
-	kind schema.CheckKind
-}
-
-// A turn is a job's claim to a round. It does not keep the job in memory.
-type turn struct {
-	turnKey
-	rests     int
-	restUntil float64
+// A lane is the rounds that share room for open checks. Those that may take busy slots never wait for those that may not.
+type lane struct {
+	kind     schema.CheckKind
+	asker    string
+	pressing bool
 }
 
 type round struct {
-	turn
+	*turn
 	job   *ledger.Job
 	trust *trust.Job
+	// purse is nil while it may use only idle machines.
 	purse *purse
 	heavy bool
 	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
@@ -100,6 +85,8 @@ type round struct {
 	ended      bool
 }
 
+func (r *round) lane() lane { return lane{r.kind, r.asker, r.purse != nil} }
+
 // A checkedPage has so many blocks that have yet to be upheld, and so many shards to check in all.
 type checkedPage struct {
 	open   int
@@ -117,12 +104,9 @@ func (d *Dispatcher) followChecks(j *ledger.Job) {
 		if j.NeedsChecks(kind) && d.ledger.ReadsLostFiles(j) {
 			d.lackFiles[j.ID()] = true
 		}
-		key := turnKey{j.ID(), kind}
-		switch wanted := d.wantsChecks(j, kind); {
-		case wanted && !d.checking.hasTurn[key]:
-			d.checking.hasTurn[key] = true
-			d.checking.enqueue(turn{turnKey: key})
-		case !wanted && d.checking.hasTurn[key]:
+		if key := (turnKey{j.ID(), kind}); d.wantsChecks(j, kind) {
+			d.checking.turns.want(key, j.Ended(), j.ChecksAskedBy())
+		} else if d.checking.turns.all[key] != nil {
 			d.endRound(d.roundOf(key))
 		}
 	}
@@ -142,9 +126,7 @@ func (d *Dispatcher) IsChecking(job uint64) bool {
 
 // observeChecks comes before all else that follows from a command, so that no check is sent of a job that it has deleted.
 func (d *Dispatcher) observeChecks(outcome ledger.Outcome) {
-	if d.checking.tookOverOn == 0 && outcome.Date != 0 {
-		d.takeOverWait(outcome.Date)
-	}
+	d.checking.turns.noteDate(d.now, outcome.Date)
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
 		d.followChecks(j)
 	}
@@ -166,43 +148,63 @@ func (d *Dispatcher) observeChecks(outcome ledger.Outcome) {
 	}
 }
 
-// advanceChecks is the rounds' part of a tick. It does next to nothing while the fleet or the leader is busy, until checks are overdue.
+// advanceChecks is the rounds' part of a tick. While the fleet or the leader is busy, only those go on that are overdue or asked for.
 func (d *Dispatcher) advanceChecks(elapsed float64) {
 	s := &d.checking
-	for len(s.resting) > 0 && d.now >= s.resting[0].restUntil {
-		s.enqueue(s.resting[0])
-		s.resting = s.resting[1:]
-	}
 	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
 	if d.total.running > 0 && isBusy() {
 		s.calmFrom = d.now + d.tuning.spedUp(calmSeconds)
 	}
-	if !s.hasWork() || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
-		s.leftFor = 0
+	if d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
 		return
 	}
-	s.leftFor += elapsed
+	d.listOlderTurns()
+	lines := s.turns.advance(d.now)
 	for _, r := range slices.Clone(s.rounds) {
 		d.reportRound(r)
+	}
+	d.sharePurses()
+	if len(lines)+len(s.rounds) == 0 {
+		return
 	}
 	if d.now >= d.everyone.census.takenAt+quietSeconds {
 		d.takeCensus(d.everyone)
 	}
-	if s.paused = isBusy() || d.total.running > 0 && d.now < s.calmFrom; s.paused && !d.checksAreOverdue() {
-		return
-	}
+	s.paused = isBusy() || d.total.running > 0 && d.now < s.calmFrom
 	if d.everyone.census.idleShare >= mostlyIdle && !s.paused {
 		s.clock += elapsed
 	}
+	var lanes []lane
 	for _, r := range s.rounds {
-		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
+		if r.purse != nil || !s.paused {
+			d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
+			lanes = append(lanes, r.lane())
+		}
 	}
 	for _, p := range s.purses {
 		d.spendCredit(p)
 	}
-	for _, kind := range slices.Backward(ledger.CheckKinds[:]) {
-		d.openChecks(kind)
+	for _, l := range lines {
+		lanes = append(lanes, lane{l.kind, l.asker, true})
+		if l.asker == "" && !s.paused {
+			lanes = append(lanes, lane{kind: l.kind})
+		}
 	}
+	slices.SortFunc(lanes, compareLanes)
+	for _, l := range slices.Compact(lanes) {
+		d.openChecks(l, 1/float64(max(len(s.purses)-1, 1)))
+	}
+}
+
+// compareLanes puts the pressing ones first.
+func compareLanes(a, b lane) int {
+	switch {
+	case a.pressing == b.pressing:
+		return cmp.Or(cmp.Compare(b.kind, a.kind), cmp.Compare(a.asker, b.asker))
+	case a.pressing:
+		return -1
+	}
+	return 1
 }
 
 func (d *Dispatcher) roomForChecks(agents int) int {
@@ -210,20 +212,25 @@ func (d *Dispatcher) roomForChecks(agents int) int {
 }
 
 func (d *Dispatcher) visitChecks(r *round, elapsed, most float64) {
-	for r.visitsDue = min(r.visitsDue+float64(len(r.open))*elapsed/roundPeriod, max(most, 1)); r.visitsDue >= 1 && len(r.open) > 0; r.visitsDue-- {
+	period := max(roundPeriod, min(r.job.ShardSeconds()/checksPerShard, longestVisitPeriod))
+	for r.visitsDue = min(r.visitsDue+float64(len(r.open))*elapsed/period, max(most, 1)); r.visitsDue >= 1 && len(r.open) > 0; r.visitsDue-- {
 		r.nextToVisit = (r.nextToVisit + 1) % len(r.open)
 		d.visitCheck(r.open[r.nextToVisit])
 	}
 }
 
 // openChecks draws for as many blocks as there is room for. If the rounds under way have none to give, it begins another.
-func (d *Dispatcher) openChecks(kind schema.CheckKind) {
-	rounds := slices.DeleteFunc(slices.Clone(d.checking.rounds), func(r *round) bool { return r.kind != kind })
-	most := d.roomForChecks(d.everyone.Size())
+// A lane that an analyst has asked for gets only a part of the room and the draws, since there may be many such.
+func (d *Dispatcher) openChecks(l lane, part float64) {
+	if l.asker == "" {
+		part = 1
+	}
+	rounds := slices.DeleteFunc(slices.Clone(d.checking.rounds), func(r *round) bool { return r.lane() != l })
+	most := int(math.Ceil(part * float64(d.roomForChecks(d.everyone.Size()))))
 	for _, r := range rounds {
 		most -= len(r.open)
 	}
-	most = min(most, int(math.Ceil(checkDrawsPerSecond*d.pace.stride)))
+	most = min(most, int(math.Ceil(part*checkDrawsPerSecond*d.pace.stride)))
 	for _, r := range rounds {
 		room := min(most, d.roomForChecks(r.trust.Roster().Size())-len(r.open))
 		if room > 0 && len(r.ahead) == 0 && !r.cursor.Done {
@@ -244,45 +251,48 @@ func (d *Dispatcher) openChecks(kind schema.CheckKind) {
 			d.growCrew(r)
 		}
 	}
-	if most > 0 && len(rounds) < mostRounds {
-		d.beginRound(kind)
+	if most > 0 && float64(len(rounds)) < part*mostRounds {
+		d.beginRound(l)
 	}
 }
 
-// listOlderTurns puts some more behind those that are due.
+// listOlderTurns gives turns to some more of the jobs that were sealed under earlier leaders.
 func (d *Dispatcher) listOlderTurns() {
-	jobs := d.ledger.JobsToCheck(d.checking.unlisted, mostRounds)
-	d.checking.inheritWait(jobs)
-	if d.checking.unlisted = 0; len(jobs) == mostRounds {
-		d.checking.unlisted = jobs[mostRounds-1].Serial()
+	s := &d.checking
+	if s.unlisted == 0 {
+		return
 	}
-	for _, kind := range ledger.CheckKinds {
-		var older []turn
-		for _, j := range slices.Backward(jobs) {
-			if key := (turnKey{j.ID(), kind}); d.wantsChecks(j, kind) && !d.checking.hasTurn[key] {
-				d.checking.hasTurn[key], older = true, append(older, turn{turnKey: key})
-			}
-		}
-		d.checking.due[kind] = slices.Insert(d.checking.due[kind], 0, older...)
+	jobs := d.ledger.JobsToCheck(s.unlisted, mostRounds)
+	if s.unlisted = 0; len(jobs) == mostRounds {
+		s.unlisted = jobs[mostRounds-1].Serial()
+	}
+	for _, j := range jobs {
+		d.followChecks(j)
 	}
 }
 
-func (d *Dispatcher) beginRound(kind schema.CheckKind) {
-	s := &d.checking
-	if len(s.due[kind]) == 0 && s.unlisted > 0 {
-		d.listOlderTurns()
+func (d *Dispatcher) takeTurn(l lane) *turn {
+	s := &d.checking.turns
+	line := s.line(l.kind, l.asker)
+	switch {
+	case l.asker != "":
+		return s.takeOldest(line, math.Inf(-1))
+	case l.pressing:
+		return s.takeOldest(line, d.tuning.spedUp(d.tuning.IdleCheckWait))
 	}
-	for len(s.due[kind]) > 0 {
-		t := s.due[kind][len(s.due[kind])-1]
+	return line.takeNewest()
+}
+
+func (d *Dispatcher) beginRound(l lane) {
+	s := &d.checking
+	for t := d.takeTurn(l); t != nil; t = d.takeTurn(l) {
 		j := d.ledger.Job(t.id)
-		if s.due[kind] = s.due[kind][:len(s.due[kind])-1]; !d.wantsChecks(j, t.kind) {
-			delete(s.hasTurn, t.turnKey)
+		if !d.wantsChecks(j, t.kind) {
+			s.turns.drop(t)
 			continue
 		}
 		r := &round{turn: t, job: j, edition: j.SampleEdition(), since: d.ledger.Pool().Applied, heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
-		r.trust = d.referee.NewJob(j, r.heavy)
-		r.purse = s.purseFor(r.trust.Group(), kind)
-		if r.heavy {
+		if r.trust = d.referee.NewJob(j, r.heavy); r.heavy {
 			d.growCrew(r)
 		}
 		s.rounds = append(s.rounds, r)
@@ -374,12 +384,9 @@ func (d *Dispatcher) endRound(r *round) {
 	if d.workByID[r.id] == nil && !d.IsChecking(r.id) {
 		d.out.Retire(r.id)
 	}
-	if !d.wantsChecks(r.job, r.kind) {
-		delete(s.hasTurn, r.turnKey)
-		return
+	if d.wantsChecks(r.job, r.kind) {
+		s.turns.rest(r.turn, d.tuning.spedUp(min(firstRoundRest*math.Exp2(float64(r.rests)), longestRoundRest)))
+	} else {
+		s.turns.drop(r.turn)
 	}
-	t := r.turn
-	t.rests, t.restUntil = t.rests+1, d.now+min(d.tuning.spedUp(firstRoundRest)*math.Exp2(float64(t.rests)), d.tuning.spedUp(longestRoundRest))
-	at, _ := slices.BinarySearchFunc(s.resting, t, func(a, b turn) int { return cmp.Compare(a.restUntil, b.restUntil) })
-	s.resting = slices.Insert(s.resting, at, t)
 }

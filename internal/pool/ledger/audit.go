@@ -93,6 +93,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return "deleted " + l.nameOf(op.Delete)
 	case *schema.Command_DeleteRuns:
 		return fmt.Sprintf("deleted %s runs of %s", strings.ToLower(strings.TrimPrefix(op.DeleteRuns.Runs.String(), "RUNS_")), l.nameOf(op.DeleteRuns.Set))
+	case *schema.Command_AskChecks:
+		return "asked for the checks of " + l.nameOf(op.AskChecks)
 	case *schema.Command_Uphold:
 		return "upheld the seal of job " + JobName(op.Uphold)
 	case *schema.Command_Seal:

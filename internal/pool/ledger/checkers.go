@@ -137,7 +137,7 @@ func (c *clerk) oweAgain(j *Job, kind schema.CheckKind, page int, shards uint64)
 	}
 	if hasBit(checks.Pages, page) {
 		checks.Pages[page/8] &^= 1 << (page % 8)
-		checks.Shards += shards
+		checks.Shards, checks.Done = checks.Shards+shards, checks.Done-min(shards, checks.Done)
 	}
 	c.noteLapse(checks, uint32(page))
 	c.offerChecks(j)

@@ -204,11 +204,12 @@ func (l *Ledger) noteChecked(report *schema.Checked) error {
 			forgetLapse(checks, page)
 			checks.Pages = append(checks.Pages, make([]byte, max(int(page)/8+1-len(checks.Pages), 0))...)
 			checks.Pages[page/8] |= 1 << (page % 8)
-			checks.Shards -= min(report.Shards[i], checks.Shards)
+			l.countChecked(checks, report.Shards[i])
 		}
 	}
 	if report.Done && len(unfinished) == 0 || checks.Shards == 0 {
-		checks.Shards, checks.Pages, checks.Lapses = 0, nil, nil
+		l.countChecked(checks, checks.Shards)
+		checks.Pages, checks.Lapses = nil, nil
 	}
 	j.record.Runs += report.Runs
 	l.saveJob(j)
@@ -223,6 +224,13 @@ func (l *Ledger) noteChecked(report *schema.Checked) error {
 		l.countVotes(&schema.Votes{Votes: votes})
 	}
 	return nil
+}
+
+func (c *clerk) countChecked(checks *schema.Checks, shards uint64) {
+	shards = min(shards, checks.Shards)
+	if checks.Shards -= shards; c.RulesVersion() >= 7 {
+		checks.Done += shards
+	}
 }
 
 // recallWithBackers gives an archived block its votes back, so that those who cast them are caught if it is overturned.

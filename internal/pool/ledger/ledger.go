@@ -390,6 +390,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJobOrSet(op.DeleteRuns.Set,
 			func(j *Job) error { return refuse("%s is one job, and has no runs to choose from", JobName(j.ID())) },
 			func(s *Set) error { return l.deleteRuns(s, op.DeleteRuns.Runs) })
+	case *schema.Command_AskChecks:
+		return l.askChecks(op.AskChecks, command.Actor)
 	case *schema.Command_Uphold:
 		return l.uphold(op.Uphold)
 	case *schema.Command_Seal:

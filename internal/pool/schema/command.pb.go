@@ -112,6 +112,7 @@ type Command struct {
 	//	*Command_Delete
 	//	*Command_DeleteRuns
 	//	*Command_Uphold
+	//	*Command_AskChecks
 	//	*Command_Seal
 	//	*Command_Unpark
 	//	*Command_Stop
@@ -446,6 +447,15 @@ func (x *Command) GetUphold() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Uphold); ok {
 			return x.Uphold
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetAskChecks() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AskChecks); ok {
+			return x.AskChecks
 		}
 	}
 	return 0
@@ -894,6 +904,11 @@ type Command_Uphold struct {
 	Uphold uint64 `protobuf:"fixed64,941,opt,name=uphold,proto3,oneof"`
 }
 
+type Command_AskChecks struct {
+	// Has the checks of a job or a set, and of all that it rests on, run at once in the actor's share.
+	AskChecks uint64 `protobuf:"fixed64,1300,opt,name=ask_checks,json=askChecks,proto3,oneof"`
+}
+
 type Command_Seal struct {
 	// Raises a screening job to standard assurance.
 	Seal uint64 `protobuf:"fixed64,16,opt,name=seal,proto3,oneof"`
@@ -1116,6 +1131,8 @@ func (*Command_Delete) isCommand_Op() {}
 func (*Command_DeleteRuns) isCommand_Op() {}
 
 func (*Command_Uphold) isCommand_Op() {}
+
+func (*Command_AskChecks) isCommand_Op() {}
 
 func (*Command_Seal) isCommand_Op() {}
 
@@ -4222,7 +4239,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\x17\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc9\x17\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4257,7 +4274,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12?\n" +
 	"\vdelete_runs\x18\xac\a \x01(\v2\x1b.tidepool.schema.DeleteRunsH\x00R\n" +
 	"deleteRuns\x12\x19\n" +
-	"\x06uphold\x18\xad\a \x01(\x06H\x00R\x06uphold\x12\x14\n" +
+	"\x06uphold\x18\xad\a \x01(\x06H\x00R\x06uphold\x12 \n" +
+	"\n" +
+	"ask_checks\x18\x94\n" +
+	" \x01(\x06H\x00R\taskChecks\x12\x14\n" +
 	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12\x19\n" +
 	"\x06unpark\x18\xbc\x05 \x01(\x06H\x00R\x06unpark\x12+\n" +
 	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x126\n" +
@@ -4730,6 +4750,7 @@ func file_command_proto_init() {
 		(*Command_Delete)(nil),
 		(*Command_DeleteRuns)(nil),
 		(*Command_Uphold)(nil),
+		(*Command_AskChecks)(nil),
 		(*Command_Seal)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Stop)(nil),

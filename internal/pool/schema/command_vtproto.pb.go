@@ -271,6 +271,15 @@ func (m *Command_Uphold) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_AskChecks) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_AskChecks)(nil)
+	}
+	r := new(Command_AskChecks)
+	r.AskChecks = m.AskChecks
+	return r
+}
+
 func (m *Command_Seal) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Seal)(nil)
@@ -2941,6 +2950,21 @@ func (m *Command_SubmitVariants) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xe2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AskChecks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AskChecks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AskChecks))
+	i--
+	dAtA[i] = 0x51
+	i--
+	dAtA[i] = 0xa1
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -6518,6 +6542,15 @@ func (m *Command_SubmitVariants) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AskChecks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9877,6 +9910,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_SubmitVariants{SubmitVariants: v}
 			}
 			iNdEx = postIndex
+		case 1300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskChecks", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_AskChecks{AskChecks: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19032,6 +19076,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_SubmitVariants{SubmitVariants: v}
 			}
 			iNdEx = postIndex
+		case 1300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskChecks", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_AskChecks{AskChecks: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

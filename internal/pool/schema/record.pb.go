@@ -3651,6 +3651,8 @@ type Job struct {
 	Slips []*Slip `protobuf:"bytes,701,rep,name=slips,proto3" json:"slips,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
+	// The first analyst who has exported it, or asked for its checks.
+	ChecksAskedBy string `protobuf:"bytes,1300,opt,name=checks_asked_by,json=checksAskedBy,proto3" json:"checks_asked_by,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
 	RaisedAt uint64 `protobuf:"varint,221,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
@@ -4130,6 +4132,13 @@ func (x *Job) GetChecks() []*Checks {
 	return nil
 }
 
+func (x *Job) GetChecksAskedBy() string {
+	if x != nil {
+		return x.ChecksAskedBy
+	}
+	return ""
+}
+
 func (x *Job) GetRaisedAt() uint64 {
 	if x != nil {
 		return x.RaisedAt
@@ -4331,8 +4340,10 @@ type Checks struct {
 	// The shards that have yet to be checked.
 	Shards uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// A bit for each page that is done, from the lowest bit of the first byte on. It is empty again once all are.
-	Pages         []byte   `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
-	Lapses        []*Lapse `protobuf:"bytes,430,rep,name=lapses,proto3" json:"lapses,omitempty"`
+	Pages  []byte   `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
+	Lapses []*Lapse `protobuf:"bytes,430,rep,name=lapses,proto3" json:"lapses,omitempty"`
+	// The shards that have been checked. Only version 7 of the rules counts them.
+	Done          uint64 `protobuf:"varint,1300,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4393,6 +4404,13 @@ func (x *Checks) GetLapses() []*Lapse {
 		return x.Lapses
 	}
 	return nil
+}
+
+func (x *Checks) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
 }
 
 // A page that is not done has lost a checker at a log index. No checks that began earlier can end it.
@@ -6131,7 +6149,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x9b\x14\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6202,7 +6220,9 @@ const file_record_proto_rawDesc = "" +
 	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
 	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x12,\n" +
 	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x120\n" +
-	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
+	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12'\n" +
+	"\x0fchecks_asked_by\x18\x94\n" +
+	" \x01(\tR\rchecksAskedBy\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShards\x12\x19\n" +
@@ -6222,12 +6242,14 @@ const file_record_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\bR\aarchive\x12\x15\n" +
-	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"\x97\x01\n" +
+	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"\xac\x01\n" +
 	"\x06Checks\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x14\n" +
 	"\x05pages\x18\x03 \x01(\fR\x05pages\x12/\n" +
-	"\x06lapses\x18\xae\x03 \x03(\v2\x16.tidepool.schema.LapseR\x06lapses\"1\n" +
+	"\x06lapses\x18\xae\x03 \x03(\v2\x16.tidepool.schema.LapseR\x06lapses\x12\x13\n" +
+	"\x04done\x18\x94\n" +
+	" \x01(\x04R\x04done\"1\n" +
 	"\x05Lapse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +

@@ -1,0 +1,96 @@
+package fleetsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
+)
+
+// slowPool has shards of a minute on eight classes of machine, under the real rules.
+func slowPool(agents int) *Sim {
+	config := NewConfig(fleet.Profile{Agents: agents, Seed: 1, ShardTime: fleet.Duration{Duration: time.Minute}, SpeedSigma: 0.5, CostSigma: 0.5, Platforms: 8})
+	config.Warm, config.Checked, config.Durable, config.Delays.Tick = true, false, true, 2*time.Second
+	return New(config)
+}
+
+func (s *Sim) isChecked(j *Job) bool {
+	return j.Done() && !slices.ContainsFunc(ledger.CheckKinds[:], s.Ledger().Job(j.ID).NeedsChecks)
+}
+
+func TestAPoolThatIsNeverIdleChecksEverySealWithinADay(t *testing.T) {
+	tier.Long(t)
+	const day, leaderLasts = 24 * time.Hour, 5 * time.Hour
+	for name, shards := range map[string]uint64{"small jobs, whose samples are dear": 200, "jobs with pairs": 2000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := slowPool(20)
+			for at := leaderLasts; at < 2*day; at += leaderLasts {
+				s.After(at, s.FailOver)
+			}
+			var unchecked []*Job
+			var submit func()
+			submit = func() {
+				j := s.Submit(Order{Shards: shards})
+				j.OnEnd, unchecked = submit, append(unchecked, j)
+			}
+			for range 3 {
+				submit()
+			}
+			var longest time.Duration
+			for s.Now() < 2*day {
+				s.Run(10*time.Minute + time.Second)
+				unchecked = slices.DeleteFunc(unchecked, s.isChecked)
+				if oldest := unchecked[0]; oldest.Done() {
+					longest = max(longest, s.Now()-oldest.Ended)
+				}
+			}
+			used := s.usage()
+			t.Logf("%.0f shards were accepted in %.0f runs, and a seal was unchecked for up to %v", used.allAccepted, used.all, longest)
+			if longest < day/2 || longest > day {
+				t.Errorf("a seal was unchecked for up to %v", longest)
+			}
+		})
+	}
+}
+
+// Ben keeps the pool busy. Ann's checks wait until she asks, and then have her half of it under every leader.
+func TestChecksThatAreAskedForRunInTheAskersShare(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name        string
+		ownJob      bool
+		least, most float64
+	}{{"alone", false, 0.35, 0.55}, {"beside a job of her own", true, 0.15, 0.3}} {
+		s := slowPool(20)
+		sealed := s.Submit(Order{Analyst: "ann", Shards: 3000})
+		s.Submit(Order{Analyst: "ben", Shards: 100_000})
+		s.Finish(sealed)
+		if c.ownJob {
+			s.Submit(Order{Analyst: "ann", Shards: 100_000})
+		}
+		shares := func() (ofChecks, ofBen float64) {
+			before, checked := s.usage(), sealed.Computed
+			s.After(20*time.Minute, s.FailOver)
+			s.Run(time.Hour)
+			after := s.usage()
+			return float64(sealed.Computed-checked) / (after.all - before.all), (after.spent["ben"] - before.spent["ben"]) / (after.all - before.all)
+		}
+		if ofChecks, _ := shares(); ofChecks > 0.01 {
+			t.Errorf("%s: checks that nobody has asked for took %.2f of the runs", c.name, ofChecks)
+		}
+		s.Do(&schema.Command{Actor: "ann", Op: &schema.Command_AskChecks{AskChecks: sealed.ID}})
+		ofChecks, ofBen := shares()
+		if t.Log(c.name, ofChecks, ofBen); ofChecks < c.least || ofChecks > c.most || ofBen < 0.42 {
+			t.Errorf("%s: checks took %.2f of the runs, and the other analyst had %.2f", c.name, ofChecks, ofBen)
+		}
+		s.RunUntil(8*time.Hour, func() bool { return s.isChecked(sealed) })
+		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); p.Left > 0 || p.Done < sealed.Shards/2 {
+			t.Errorf("%s: the checks have come to %+v", c.name, p)
+		}
+	}
+}
