@@ -78,11 +78,11 @@ func TestChecksStayInTheGroupToWhichAStudyHasBeenKeptSince(t *testing.T) {
 
 func TestAnExportOrARequestStartsAJobsChecks(t *testing.T) {
 	p := startPool(t, smallPool(0))
-	machines := p.join(paced(4, 0), "")
+	stopMachines := p.join(paced(4, 0), "")
 	p.operator.run("pool", "idle-checks", "off")
 	exported, asked := p.analyst.finish(kernels.Job{Shards: pairedShards}), p.analyst.finish(kernels.Job{Shards: pairedShards + 1})
 	p.analyst.refused("turned the checks of sealed jobs off", "job", "check", asked.ID)
-	machines.Close()
+	stopMachines()
 	p.operator.run("pool", "idle-checks", "on")
 	contains(t, p.analyst.run("status", asked.ID), "0 of", "tidepool job check "+asked.ID)
 	if check, stands := p.checkSeal(p.analyst.export(exported.ID)); !stands || !check.Checks.Asked || check.Checks.Left != exported.Checks.Left {

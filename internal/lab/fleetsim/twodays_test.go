@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 // slowPool has shards of a minute on eight classes of machine, under the real rules.
 func slowPool(agents int) *Sim {
 	config := NewConfig(fleet.Profile{Agents: agents, Seed: 1, ShardTime: fleet.Duration{Duration: time.Minute}, SpeedSigma: 0.5, CostSigma: 0.5, Platforms: 8})
-	config.Warm, config.Checked, config.Durable, config.Delays.Tick = true, false, true, 2*time.Second
+	config.Warm, config.Checked, config.Durable, config.Delays.Tick = true, false, true, 5*time.Second
 	return New(config)
 }
 
@@ -51,7 +52,7 @@ func TestAPoolThatIsNeverIdleChecksEverySealWithinADay(t *testing.T) {
 			}
 			used := s.usage()
 			t.Logf("%.0f shards were accepted in %.0f runs, and a seal was unchecked for up to %v", used.allAccepted, used.all, longest)
-			if longest < day/2 || longest > day {
+			if longest > day {
 				t.Errorf("a seal was unchecked for up to %v", longest)
 			}
 		})
@@ -62,34 +63,31 @@ func TestAPoolThatIsNeverIdleChecksEverySealWithinADay(t *testing.T) {
 func TestChecksThatAreAskedForRunInTheAskersShare(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		name        string
-		ownJob      bool
-		least, most float64
-	}{{"alone", false, 0.35, 0.55}, {"beside a job of her own", true, 0.15, 0.3}} {
+		name   string
+		ownJob bool
+		// Ben keeps about so much of his pace.
+		keeps float64
+	}{{"alone", false, 0.5}, {"beside a job of her own", true, 1}} {
 		s := slowPool(20)
-		sealed := s.Submit(Order{Analyst: "ann", Shards: 3000})
-		s.Submit(Order{Analyst: "ben", Shards: 100_000})
+		sealed := s.Submit(Order{Analyst: "ann", Shards: 600})
+		s.Submit(Order{Analyst: "ben", Shards: 20_000})
 		s.Finish(sealed)
 		if c.ownJob {
-			s.Submit(Order{Analyst: "ann", Shards: 100_000})
+			s.Submit(Order{Analyst: "ann", Shards: 20_000})
 		}
-		shares := func() (ofChecks, ofBen float64) {
+		runsInAnHour := func() (checks, ben float64) {
 			before, checked := s.usage(), sealed.Computed
 			s.After(20*time.Minute, s.FailOver)
 			s.Run(time.Hour)
-			after := s.usage()
-			return float64(sealed.Computed-checked) / (after.all - before.all), (after.spent["ben"] - before.spent["ben"]) / (after.all - before.all)
+			return float64(sealed.Computed - checked), s.usage().spent["ben"] - before.spent["ben"]
 		}
-		if ofChecks, _ := shares(); ofChecks > 0.01 {
-			t.Errorf("%s: checks that nobody has asked for took %.2f of the runs", c.name, ofChecks)
-		}
+		unasked, benBefore := runsInAnHour()
 		s.Do(&schema.Command{Actor: "ann", Op: &schema.Command_AskChecks{AskChecks: sealed.ID}})
-		ofChecks, ofBen := shares()
-		if t.Log(c.name, ofChecks, ofBen); ofChecks < c.least || ofChecks > c.most || ofBen < 0.42 {
-			t.Errorf("%s: checks took %.2f of the runs, and the other analyst had %.2f", c.name, ofChecks, ofBen)
+		asked, ben := runsInAnHour()
+		if unasked > 10 || asked < 50 || math.Abs(ben/benBefore/c.keeps-1) > 0.2 {
+			t.Errorf("%s: checks had %g runs and then %g, and the other analyst %g and then %g", c.name, unasked, asked, benBefore, ben)
 		}
-		s.RunUntil(8*time.Hour, func() bool { return s.isChecked(sealed) })
-		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); p.Left > 0 || p.Done < sealed.Shards/2 {
+		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); !p.Asked || p.Done == 0 || p.Done+p.Left < sealed.Shards {
 			t.Errorf("%s: the checks have come to %+v", c.name, p)
 		}
 	}

@@ -19,6 +19,8 @@ type checkTurns struct {
 	due []*turnLine
 	// resting are in the order that their rests end.
 	resting []*turn
+	// backlog is the work of all the turns that do not rest.
+	backlog float64
 	// now is the leader's time, and origin the date when that was zero, in Unix seconds. It is zero until a command has shown it.
 	now, origin float64
 }
@@ -33,8 +35,11 @@ type turn struct {
 	turnKey
 	sealedOn float64
 	// asker is the analyst who has asked for its checks, if any has.
-	asker     string
-	rests     int
+	asker string
+	// work is the seconds that its checks still take on one slot.
+	work  float64
+	rests int
+	// restUntil is zero unless it rests.
 	restUntil float64
 }
 
@@ -44,7 +49,9 @@ type turnLine struct {
 	turns *btreemap.BTreeMap[*turn, struct{}]
 }
 
-func bySeal(a, b *turn) int { return cmp.Or(cmp.Compare(a.sealedOn, b.sealedOn), cmp.Compare(a.id, b.id)) }
+func bySeal(a, b *turn) int {
+	return cmp.Or(cmp.Compare(a.sealedOn, b.sealedOn), cmp.Compare(a.id, b.id))
+}
 
 // noteDate takes a command's. A clock that is set back prolongs no wait.
 func (s *checkTurns) noteDate(now float64, date int64) {
@@ -58,7 +65,7 @@ func (s *checkTurns) noteDate(now float64, date int64) {
 func (s *checkTurns) waited(t *turn) float64 { return s.origin + s.now - t.sealedOn }
 
 // want gives a job a turn, unless it has one, and notes who has asked for it.
-func (s *checkTurns) want(key turnKey, sealedOn int64, asker string) {
+func (s *checkTurns) want(key turnKey, sealedOn int64, asker string) *turn {
 	t := s.all[key]
 	switch {
 	case t == nil:
@@ -74,6 +81,15 @@ func (s *checkTurns) want(key turnKey, sealedOn int64, asker string) {
 			s.enqueue(t)
 		}
 	}
+	return t
+}
+
+// weigh notes how much work a turn has left.
+func (s *checkTurns) weigh(t *turn, work float64) {
+	if t.restUntil == 0 {
+		s.backlog += work - t.work
+	}
+	t.work = work
 }
 
 func (s *checkTurns) enqueue(t *turn) { s.line(t.kind, t.asker).turns.ReplaceOrInsert(t, struct{}{}) }
@@ -106,11 +122,14 @@ func (s *checkTurns) takeOldest(l *turnLine, seconds float64) *turn {
 }
 
 // drop ends a turn that has been taken.
-func (s *checkTurns) drop(t *turn) { delete(s.all, t.turnKey) }
+func (s *checkTurns) drop(t *turn) {
+	s.weigh(t, 0)
+	delete(s.all, t.turnKey)
+}
 
 // rest gives back a turn that has been taken. It is due again after some seconds.
 func (s *checkTurns) rest(t *turn, seconds float64) {
-	t.rests, t.restUntil = t.rests+1, s.now+seconds
+	t.rests, t.restUntil, s.backlog = t.rests+1, s.now+seconds, s.backlog-t.work
 	at, _ := slices.BinarySearchFunc(s.resting, t, func(a, b *turn) int { return cmp.Compare(a.restUntil, b.restUntil) })
 	s.resting = slices.Insert(s.resting, at, t)
 }
@@ -118,7 +137,9 @@ func (s *checkTurns) rest(t *turn, seconds float64) {
 // advance lets time pass, and returns the lines in which some turn is due.
 func (s *checkTurns) advance(now float64) []*turnLine {
 	for s.now = now; len(s.resting) > 0 && now >= s.resting[0].restUntil; s.resting = s.resting[1:] {
-		s.enqueue(s.resting[0])
+		t := s.resting[0]
+		t.restUntil, s.backlog = 0, s.backlog+t.work
+		s.enqueue(t)
 	}
 	s.due = slices.DeleteFunc(s.due, func(l *turnLine) bool { return l.turns.Len() == 0 })
 	return s.due

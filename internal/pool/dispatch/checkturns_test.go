@@ -32,17 +32,17 @@ func TestAWaitIsCountedFromTheSealUnderAnyLeader(t *testing.T) {
 func TestATurnMovesToItsAskersLineWhereverItIs(t *testing.T) {
 	s := turnsAt(0, someDate)
 	for id := range uint64(3) {
-		s.want(turnKey{id: id}, someDate-10+int64(id), "")
+		s.weigh(s.want(turnKey{id: id}, someDate-10+int64(id), ""), 100)
 	}
 	resting, running := s.line(0, "").takeNewest(), s.line(0, "").takeNewest()
 	s.rest(resting, 10)
 	for id := range uint64(3) {
 		s.want(turnKey{id: id}, someDate, "ann")
 	}
-	if lines := s.advance(9); len(lines) != 1 || lines[0].asker != "ann" || lines[0].turns.Len() != 1 {
+	if lines := s.advance(9); len(lines) != 1 || lines[0].asker != "ann" || lines[0].turns.Len() != 1 || s.backlog != 200 {
 		t.Fatalf("the lines are %+v", lines)
 	}
-	if lines := s.advance(10); lines[0].turns.Len() != 2 || resting.id != 2 || running.asker != "ann" {
+	if lines := s.advance(10); lines[0].turns.Len() != 2 || resting.id != 2 || running.asker != "ann" || s.backlog != 300 {
 		t.Fatalf("after its rest the lines are %+v, and the turn under way is %+v", lines, running)
 	}
 }

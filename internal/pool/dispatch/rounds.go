@@ -105,7 +105,7 @@ func (d *Dispatcher) followChecks(j *ledger.Job) {
 			d.lackFiles[j.ID()] = true
 		}
 		if key := (turnKey{j.ID(), kind}); d.wantsChecks(j, kind) {
-			d.checking.turns.want(key, j.Ended(), j.ChecksAskedBy())
+			d.weighTurn(d.checking.turns.want(key, j.Ended(), j.ChecksAskedBy()), j)
 		} else if d.checking.turns.all[key] != nil {
 			d.endRound(d.roundOf(key))
 		}
@@ -142,6 +142,7 @@ func (d *Dispatcher) observeChecks(outcome ledger.Outcome) {
 		// The last report ends the round even if the job has lost a checker meanwhile.
 		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && !report.Done && d.wantsChecks(r.job, r.kind) {
 			r.reporting = false
+			d.weighTurn(r.turn, r.job)
 		} else {
 			d.endRound(r)
 		}
@@ -278,7 +279,7 @@ func (d *Dispatcher) takeTurn(l lane) *turn {
 	case l.asker != "":
 		return s.takeOldest(line, math.Inf(-1))
 	case l.pressing:
-		return s.takeOldest(line, d.tuning.spedUp(d.tuning.IdleCheckWait))
+		return s.takeOldest(line, min(d.tuning.spedUp(d.tuning.IdleCheckWait), d.catchUpAfter()))
 	}
 	return line.takeNewest()
 }
