@@ -113,6 +113,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [small-jobs-cost](small-jobs-cost.md) | What does a small job cost the coordinators, and which part could go? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
+| | [separate-hosts](separate-hosts.md) | What do the surge and the day's mix show on hosts of their own? |
 | | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |
 | | [cells](cells.md) | How can several dispatchers share one log, and give colluders nothing? |
 | | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
