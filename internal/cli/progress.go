@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -18,6 +19,9 @@ const (
 	// A terminal is redrawn in place. A log gets a line now and then.
 	terminalInterval = 100 * time.Millisecond
 	logInterval      = 5 * time.Second
+
+	// progressVariable, if it is "json", asks for a line of JSON in place of each bar, so that a calling program can draw its own.
+	progressVariable = "TIDEPOOL_PROGRESS"
 )
 
 // Progress shows how far long work has come. It is safe for concurrent use.
@@ -27,6 +31,7 @@ type Progress struct {
 
 	out      io.Writer
 	label    string
+	asJSON   bool
 	terminal bool
 	columns  int // of that, if it says
 
@@ -40,7 +45,7 @@ type Progress struct {
 
 // NewProgress returns a bar that writes to out, normally standard error.
 func NewProgress(out io.Writer, label string) *Progress {
-	p := &Progress{out: out, label: label}
+	p := &Progress{out: out, label: label, asJSON: os.Getenv(progressVariable) == "json"}
 	if file, ok := out.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
 		p.terminal = true
 		p.columns, _, _ = term.GetSize(int(file.Fd()))
@@ -58,7 +63,7 @@ func (p *Progress) Set(done, total uint64, note string) {
 		p.began, p.beganWith, p.drawn = now, done, now
 	}
 	interval := logInterval
-	if p.terminal {
+	if p.terminal || p.asJSON {
 		interval = terminalInterval
 	}
 	if note == p.note && now.Sub(p.drawn) < interval {
@@ -66,6 +71,10 @@ func (p *Progress) Set(done, total uint64, note string) {
 	}
 	p.drawn, p.note = now, note
 
+	if p.asJSON {
+		p.writeJSON(done, total)
+		return
+	}
 	line := p.describe(done, total, now)
 	if !p.terminal {
 		fmt.Fprintln(p.out, line)
@@ -79,6 +88,19 @@ func (p *Progress) Set(done, total uint64, note string) {
 	filled := int(uint64(cells) * min(done, total) / max(total, 1))
 	fmt.Fprintf(p.out, "\r\x1b[K%s%s %s", strings.Repeat("█", filled), strings.Repeat("░", cells-filled), line)
 	p.lineOpen = true
+}
+
+func (p *Progress) writeJSON(done, total uint64) {
+	note := p.note
+	if note == "" && p.Forecast != nil {
+		note = p.Forecast()
+	}
+	_ = json.NewEncoder(p.out).Encode(struct {
+		Label string `json:"progress"`
+		Done  uint64 `json:"done"`
+		Total uint64 `json:"total"`
+		Note  string `json:"note"`
+	}{p.label, done, total, note})
 }
 
 func (p *Progress) describe(done, total uint64, now time.Time) string {

@@ -1,0 +1,41 @@
+"""The command's tables, whose cells are all texts, as frames."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Collection, Sequence
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from ._outputs import Array, exact
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+# These are numbers as the command writes them, one on each line. A name such as 007 or 1.10 is none.
+_INTEGERS = re.compile(r"(?:(?:0|-?[1-9][0-9]*)?\n)*+")
+_NUMBERS = re.compile(r"(?:(?:-?(?:0|[1-9][0-9]*)(?:\.0|\.[0-9]*[1-9])?(?:e[-+][0-9]+)?|[-+]Inf)?\n)*+")
+
+
+def frame_of(header: Sequence[str], rows: Sequence[Sequence[str]], texts: Collection[str] = ()) -> pd.DataFrame:
+    """Return a frame in which each column of numbers has their type, but for those named in `texts`."""
+    import pandas as pd
+
+    columns = {}
+    for i, name in enumerate(header):
+        cells = [row[i] for row in rows]
+        values = None if name in texts else _numbers(cells)
+        columns[i] = pd.Series(cells) if values is None else pd.Series(values, dtype=values.dtype)
+    return pd.DataFrame(columns).set_axis(list(header), axis="columns")
+
+
+def _numbers(cells: list[str]) -> Array | None:
+    """An empty cell is a number that is not known. That is None among integers, since a NaN would round them to floats."""
+    lines = "\n".join(cells) + "\n"
+    if lines.count("\n") > max(len(cells), 1) or not _NUMBERS.fullmatch(lines):
+        return None
+    if not any(cells) or not _INTEGERS.fullmatch(lines):
+        return np.array([float(cell or "nan") for cell in cells])
+    integers = np.array([int(cell) if cell else None for cell in cells], dtype=object)
+    return exact(integers) if all(cells) else integers
