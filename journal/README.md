@@ -134,6 +134,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [tables-of-cases](tables-of-cases.md) | How does a shard get its own row of a long table? |
 | | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
 | | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |
+| | [python-package](python-package.md) | How does Python get exact results quickly, with no second client? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | | [slow-links](slow-links.md) | How is a liar who trickles told from a machine behind a full link? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |

@@ -40,6 +40,6 @@ def compare(folder: Path, name: str, kind: str, rows: int) -> None:
 with tempfile.TemporaryDirectory() as temporary:
     source = Path(__file__).parent / "tests/model.c"
     subprocess.run(["clang-19", "--target=wasm32-wasi", "-Wl,--stack-first", source, "-o", f"{temporary}/model.wasm"], check=True)
-    for rows in 1, 131_072:
+    for rows in 1, 32_768:
         compare(Path(temporary), "counts", "i64", rows)
         compare(Path(temporary), "shares", "f64", rows)

@@ -28,7 +28,9 @@ const (
 
 // printJob prints a job as a command's result. A failed, cancelled or disputed one also makes the command fail.
 func printJob(cmd *cobra.Command, job client.Job) error {
-	if err := cli.Print(cmd, job, func(w io.Writer) { writeJob(w, job) }); err != nil {
+	if !cli.WantsJSON(cmd) {
+		writeJob(cmd.OutOrStdout(), job)
+	} else if err := job.WriteJSON(cmd.OutOrStdout()); err != nil { // An encoder would hold and scan the outputs' whole text.
 		return err
 	}
 	return cli.AfterResult(faultOf(job))

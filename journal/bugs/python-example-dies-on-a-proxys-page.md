@@ -6,4 +6,4 @@
 
 **Fix.** It reads only what says that it is JSON. That costs nothing.
 
-**Test.** `TestThePythonExampleGetsPastAProxysErrorPage`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

@@ -10,4 +10,4 @@
 
 **Cost.** It keeps the kernel and each input's index in memory until the job is made.
 
-**Test.** `TestThePythonExampleUploadsAgainWhatThePoolLacks`, in `internal/api`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

@@ -12,4 +12,4 @@ The example also exited with 0 for a disputed job, as a tester of plain HTTP had
 
 **Cost.** One more request for each call.
 
-**Test.** `TestThePythonExampleGetsPastAFrozenGatewayAndFailsOnADispute`, and `scenarios/python-example-never-tries-second-gateway.py`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

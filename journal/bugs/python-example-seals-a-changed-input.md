@@ -6,4 +6,4 @@ A reviewer, a model, found this in reading [an earlier record](python-example-sh
 
 **Fix.** It compares each file's hash too, which reads the inputs twice more.
 
-**Test.** `TestThePythonExampleMakesNoJobOfAnInputThatChanges`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

@@ -10,4 +10,4 @@
 
 **Cost.** An input that is only touched stops it. Unlike the Go client, it does not hash the files a last time, so it misses a late write that keeps both size and time.
 
-**Test.** `TestThePythonExampleMakesNoJobOfAnInputThatChanges`, in `internal/api`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

@@ -8,4 +8,4 @@
 
 **Fix.** The example refuses both.
 
-**Test.** `TestThePythonExampleChangesNoValueOfAJobFile`.
+**Since 0.8.0** [a package](../python-package.md) that runs the command has replaced the script, so its test is gone too.

@@ -1,4 +1,7 @@
+import json
+import math
 import os
+import random
 import signal
 import struct
 from collections.abc import Callable
@@ -8,6 +11,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from tidepool._outputs import decode_job
 
 JobFile = Callable[..., Path]
 
@@ -98,3 +102,24 @@ def test_a_wait_shows_a_bar_and_can_be_interrupted(job_file: JobFile, monkeypatc
     job.cancel()
     with pytest.raises(tidepool.Error, match="was cancelled"):
         job.wait()
+
+
+def test_outputs_are_read_as_package_json_reads_them() -> None:
+    draw = random.Random(1)
+
+    def cell(is_integer: bool, bits: int) -> object:
+        if is_integer:
+            return str(draw.choice([-1, 1]) * draw.choice([draw.getrandbits(bits), 2**bits - 1, 2**bits]))
+        (value,) = struct.unpack("d", draw.randbytes(8))
+        return draw.choice([value, 3, -0.0]) if math.isfinite(value) else 0
+
+    for _ in range(500):
+        outputs = {}
+        for name in draw.sample(["a", "outputs", "b.c-1"], draw.randrange(4)):
+            is_integer, bits, length = draw.random() < 0.5, draw.randrange(50, 70), draw.randrange(1, 4)
+            outputs[name] = [[cell(is_integer, bits) for _ in range(length)] for _ in range(draw.randrange(4))]
+        rest = {"name": '"outputs":{"x":[[1]]}', "columns": {"outputs": ["]]"]}}
+        job = decode_job(json.dumps(draw.choice([rest | {"outputs": outputs}, {"outputs": outputs} | rest]), separators=(",", ":")).encode())
+        want = {name: [[int(c) if isinstance(c, str) else float(c) for c in row] for row in rows] for name, rows in outputs.items()}
+        assert repr({name: array.tolist() for name, array in job.pop("outputs").items()}) == repr(want)
+        assert job == rest

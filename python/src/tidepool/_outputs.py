@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -16,7 +17,9 @@ if TYPE_CHECKING:
 
 Array = NDArray[Any]
 
-_HASH_DIGITS = 64
+_OUTPUTS = b'"outputs":{'
+_KEPT_FILES = re.compile(rb'\[\["[0-9a-f]{64}"')
+_DIGITS_THAT_FIT = 18  # in an int64, whatever they are
 
 
 def exact(integers: Array) -> Array:
@@ -26,19 +29,40 @@ def exact(integers: Array) -> Array:
 
 
 def decode_job(text: bytes) -> Json:
-    """Read a job's JSON, with an array for each output. Kept files have only a hash there, and are left out."""
-    job: Json = json.loads(text)
-    if "outputs" in job:
-        job["outputs"] = {name: _array(rows) for name, rows in job["outputs"].items() if not rows or len(str(rows[0][0])) != _HASH_DIGITS}
+    """Read a job's JSON, with an array for each output. Kept files have only a hash there, and are left out.
+
+    Package json would make an object of each of millions of values, so numpy reads the outputs instead. The command
+    writes them without spaces, and their key cannot be mistaken: inside a text, its quotes would have backslashes.
+    """
+    key = text.find(_OUTPUTS)
+    if key < 0:
+        return dict(json.loads(text))
+    at = key + len(_OUTPUTS)
+    end = text.index(b"}", at)
+    job: Json = json.loads(text[:at] + text[end:])
+    while at < end:
+        first = text.index(b":", at) + 1
+        last = first + 2 if text.startswith(b"[]", first) else text.index(b"]]", first) + 2
+        if not _KEPT_FILES.match(text, first):
+            job["outputs"][json.loads(text[at : first - 1])] = _array(text[first:last])
+        at = last + 1
     return job
 
 
-def _array(rows: list[list[Any]]) -> Array:
-    if not rows:
+def _array(rows: bytes) -> Array:
+    cells = rows.translate(None, b'[]"')
+    if not cells:
         return np.empty((0, 0))
-    if isinstance(rows[0][0], str):
-        return exact(np.array([[int(cell) for cell in row] for row in rows], dtype=object))
-    return np.array(rows, dtype=np.float64)
+    values = _integers(cells) if rows.startswith(b'[["') else np.fromstring(cells, np.float64, sep=",")
+    return values.reshape(rows.count(b"[") - 1, rows.count(b",", 0, rows.index(b"]")) + 1)
+
+
+def _integers(cells: bytes) -> Array:
+    commas = np.flatnonzero(np.frombuffer(cells, np.uint8) == ord(","))
+    longest = np.diff(commas, prepend=-1, append=len(cells)).max() - 1
+    if longest <= _DIGITS_THAT_FIT:
+        return exact(np.fromstring(cells, np.int64, sep=","))
+    return exact(np.array([int(cell) for cell in cells.split(b",")], dtype=object))
 
 
 def caveats_of(job: Json) -> list[str]:
@@ -49,13 +73,13 @@ def caveats_of(job: Json) -> list[str]:
         caveats.append(f"{len(failed):,} of its {job['shards']:,} shards failed, and are missing from its outputs: {shown}")
     if job["state"] == "screened":
         caveats.append("its outputs are screened, not sealed")
-    elif job["state"] != "sealed":
+    elif job["state"] in ("running", "paused"):
         caveats.append(f"its outputs are provisional, and cover its first {job.get('provisional_shards', 0):,} shards")
     return [f"job {job['job']}: {caveat}" for caveat in caveats]
 
 
 class Result(Mapping[str, Array]):
-    """A job's outputs by name, each an array with one row or more. Reading one warns of each of `caveats`.
+    """A job's outputs by name, each an array of rows. Reading one warns of each of `caveats`.
 
     `info` has the rest of the job's JSON, such as `result_hash`.
     """
