@@ -1,6 +1,6 @@
 # The Python package
 
-**The problem.** Analysts work in notebooks. The example `submit.py` was a second client of the HTTP API, with its own reader of job files, chunks and retries. It had eight bugs of its own, such as [this one](bugs/python-example-shifts-files.md), and took no table or sweep.
+**The problem.** Analysts work in notebooks. The example `submit.py` was a second client of the HTTP API, with its own reader of job files, chunks and retries. It had bugs of its own, such as [this one](bugs/python-example-shifts-files.md), and took no table or sweep.
 
 | Choice | Option | Outcome |
 |---|---|---|

@@ -62,6 +62,24 @@ def test_a_failed_job_gives_no_outputs(job_file: JobFile) -> None:
 
 
 @pytest.mark.usefixtures("pool")
+def test_every_way_to_the_outputs_says_that_shards_are_missing(job_file: JobFile, tmp_path: Path) -> None:
+    path = job_file("may_fail = 1", fails_at=2)
+    job = tidepool.submit(path)
+    results = [job.wait(), job.outputs(), tidepool.run(path)]
+    tidepool.command("export", job.id, output=tmp_path / "job.zip")
+    for result in *results, tidepool.read_export(tmp_path / "job.zip"):
+        assert result.failed_shards == [2]
+        assert "1 of its 4 shards failed" in repr(result)
+        with pytest.warns(tidepool.Caveat, match="missing"):
+            assert result["total"][0, 2] == 0 + 1 + 3
+        with pytest.warns(tidepool.Caveat, match="missing"):
+            assert "missing" in result.frame("counts").attrs["caveats"][0]
+    for read in job.tables, lambda: job.save_files(tmp_path / "kept"):
+        with pytest.warns(tidepool.Caveat, match="missing"):
+            read()
+
+
+@pytest.mark.usefixtures("pool")
 def test_screened_outputs_say_so(job_file: JobFile) -> None:
     result = tidepool.submit(job_file("assurance = 'screening'")).wait()
     with pytest.warns(tidepool.Caveat, match="screened, not sealed") as caught:

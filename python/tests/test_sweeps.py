@@ -32,6 +32,14 @@ def test_a_failed_variant_is_an_error_unless_allowed(job_file: JobFile) -> None:
     assert table["total.0"].tolist() == [4 * (2**63 - 1), None]
 
 
+@pytest.mark.usefixtures("pool")
+def test_a_table_says_that_shards_are_missing(job_file: JobFile) -> None:
+    path = job_file("may_fail = 1\nsweep.dry = [9, 2]", fails_at="{dry}")
+    for read in tidepool.submit_sweep(path).table, lambda: tidepool.run_sweep(path):
+        with pytest.warns(tidepool.Caveat, match="missing"):
+            assert read()["failed_shards"].tolist() == [0, 1]
+
+
 @pytest.mark.parametrize("cell", ["007", "1.10", "1e3", "NA", "nan", "1_000", " 1", "1\n2", "٣"])
 def test_a_name_that_looks_like_a_number_stays_text(cell: str) -> None:
     assert frame_of(["name"], [["1"], [cell]])["name"].tolist() == ["1", cell]
