@@ -32,4 +32,4 @@ A shorter table would renumber the rows, and so change their seeds, and it would
 
 ## Where a shard trapped
 
-Admission drops a kernel's names and moves its code, and the text of a failure is voted on. So the place of a trap is found apart: the command runs the kernel as submitted once more on wazero, which reads its names and DWARF lines. That kernel runs in the command's own process, so this is done only for a job file, and never for an export.
+Admission drops a kernel's names and moves its code, and the text of a failure is voted on. So the place of a trap is found apart: the command runs the kernel as submitted once more on wazero, which reads its names and DWARF lines. At first that was in the command's own process. But the kernel then lacks the steps around wazero's faults, and a crash would have cost the report of the failure, so it has a confined child.

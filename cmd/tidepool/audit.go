@@ -28,6 +28,7 @@ type auditReport struct {
 	Runs          uint64        `json:"runs"`
 	Chance        float64       `json:"chance_to_catch_one"`
 	ForgedFor95   int           `json:"forged_for_95_percent"`
+	FailedShards  []uint64      `json:"failed_shards,omitempty"`
 	provenance
 }
 
@@ -57,7 +58,7 @@ func newAuditCommand() *cobra.Command {
 			report := auditReport{
 				Audit: "passed", ContractHash: export.Seal.Contract, ClaimedResult: export.Seal.Result, Seed: seed,
 				Subtrees: audit.Total, Drawn: audit.Drawn, Outliers: audit.Outliers, Edge: audit.Edge,
-				Shards: export.Contract.Shards, Runs: replay.Shards(audit.Subtrees),
+				FailedShards: export.Root.FailedShards(), Shards: export.Contract.Shards, Runs: replay.Shards(audit.Subtrees),
 				Chance: audit.Chance(1), ForgedFor95: audit.ForgedFor(0.95), provenance: pin.provenance(export),
 			}
 			return cli.Print(cmd, report, report.write)
@@ -74,6 +75,7 @@ of them, with any that stand out, and says how likely it was to catch a forgery.
 func (r auditReport) write(w io.Writer) {
 	writeField(w, "contract hash", r.ContractHash.String())
 	writeField(w, "claimed result", r.ClaimedResult.String())
+	writeMissing(w, r.FailedShards)
 	r.provenance.write(w)
 	writeField(w, "subtrees", fmt.Sprintf("all %s fold to the claimed result", count(r.Subtrees)))
 	writeField(w, "sample", fmt.Sprintf("%s drawn, %d outliers and %d at the edge: %s of %s shards",

@@ -50,6 +50,10 @@ func withTrace(cmd *cobra.Command, file *jobfile.Job, job client.Job) client.Job
 	return job
 }
 
+func writeMissing(w io.Writer, failed []uint64) {
+	writeField(w, "MISSING", client.Job{FailedShards: failed}.Missing())
+}
+
 func writeTrace(w io.Writer, calls []string) {
 	if len(calls) > 0 {
 		fmt.Fprintf(w, "\nIt trapped in %s\n", cli.Line(calls[0]))

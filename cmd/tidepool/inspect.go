@@ -56,18 +56,20 @@ func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) e
 		Contract     *contract.Contract `json:"contract"`
 		Submitted    contract.Hash      `json:"submitted_kernel"`
 		SameKernel   bool               `json:"submitted_admits_to_kernel"`
+		FailedShards []uint64           `json:"failed_shards,omitempty"`
 		Subtrees     int                `json:"subtrees"`
 		Parts        []bundle.Part      `json:"parts"`
 		provenance
 	}{
 		seal.Job, seal.Name, seal.AssuranceName(), seal.Contract, seal.Result, export.Contract, seal.Submitted,
-		true, len(export.Subtrees), export.Parts(), signed,
+		true, export.Root.FailedShards(), len(export.Subtrees), export.Parts(), signed,
 	}
 	return cli.Print(cmd, result, func(w io.Writer) {
 		writeField(w, "job", seal.Job)
 		writeField(w, "name", seal.Name)
 		writeField(w, "assurance", seal.AssuranceName())
 		writeField(w, "result hash", seal.Result.String())
+		writeMissing(w, result.FailedShards)
 		writeContract(w, export.Contract)
 		fmt.Fprintln(w, "\nParts:")
 		for _, part := range result.Parts {

@@ -54,7 +54,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "DISPUTED", job.Dispute.String())
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
-	writeField(w, "MISSING", job.Missing())
+	writeMissing(w, job.FailedShards)
 	writeField(w, "under way", job.Underway.String())
 	writeChecks(w, job.Checks, job.ID)
 	writeTwoVotes(w, job.TwoVoteShards)

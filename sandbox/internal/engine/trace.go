@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"regexp"
 	"strings"
 
@@ -13,8 +12,9 @@ import (
 
 // Trace runs a kernel as it was submitted, since admission drops its names and moves its lines.
 // If it traps, that is returned with the calls that were under way, innermost first.
-func Trace(ctx context.Context, submitted []byte, system *wasi.System, pages uint32) (_ Trap, calls []string) {
-	kernel, err := newWazeroKernel(submitted, wazero.NewRuntimeConfig().WithCloseOnContextDone(true))
+// Nothing stops it, so it needs a process of its own.
+func Trace(submitted []byte, system *wasi.System, pages uint32) (_ Trap, calls []string) {
+	kernel, err := newWazeroKernel(submitted, wazero.NewRuntimeConfig())
 	if err != nil {
 		return "", nil
 	}
@@ -24,12 +24,9 @@ func Trace(ctx context.Context, submitted []byte, system *wasi.System, pages uin
 		return "", nil
 	}
 	defer made.Close()
-	running, stop := context.WithCancel(made.(*wazeroMachine).ctx)
-	defer stop()
-	defer context.AfterFunc(ctx, stop)()
+	running := made.(*wazeroMachine).ctx
 	instance, err := kernel.runtime.InstantiateModule(running, kernel.compiled, wazeroInstance)
 	if err == nil {
-		defer instance.Close(running)
 		err = instance.ExportedFunction(rewrite.StartExport).CallWithStack(running, nil)
 	}
 	trap, trapped := wazeroError(err).(Trap)                         //nolint:errorlint // it is never wrapped
