@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -62,7 +63,7 @@ func TestAWrongFirstValueGivesUpItsPlaceInThePage(t *testing.T) {
 }
 
 func TestAStoppedJobHandsOverItsPagesOfOneBlock(t *testing.T) {
-	r := newRig(t, 100, 100)
+	r := newRig(t, 100, 100, func(rules *ledger.Rules) { rules.FewestPages = 0 })
 	folds := r.countFolds()
 	r.join(1, 2, 3)
 	for r.job().SettledPrefix() < 12 {

@@ -288,7 +288,7 @@ func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 		chore.task.Seal = &bundle.Seal{
 			Job: ledger.JobName(j.ID()), Name: j.Settings().Name, Assurance: AssuranceName(j.Order().Assurance),
 			SealedAt: r.Date().UTC().Truncate(time.Second), Submitted: contract.Hash(j.Order().SubmittedKernel),
-			PoolKey: bundle.PublicKey(key.Public().(ed25519.PublicKey)),
+			PoolKey: bundle.PublicKey(key.Public().(ed25519.PublicKey)), LeastLevel: j.SealedLeastLevel(),
 		}
 		_ = chore.task.Seal.NameSources(sourceOf(r.ledger, j)) // a job that has lost a source has no export
 	}

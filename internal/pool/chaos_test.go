@@ -29,10 +29,16 @@ func FuzzAgents(f *testing.F) { fuzzAgents(f, false) }
 // FuzzAgentsWithEngines is the same with trials of engines, one of which may be faulty.
 func FuzzAgentsWithEngines(f *testing.F) { fuzzAgents(f, true) }
 
+// From largePageSeeds on, even jobs of a few shards have large pages.
+const largePageSeeds = 1 << 20
+
 func fuzzAgents(f *testing.F, engines bool) {
 	tier.Long(f)
 	for seed := range uint64(100) {
 		f.Add(seed)
+		if seed%4 == 0 {
+			f.Add(largePageSeeds + seed)
+		}
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		c := newChaos(t, seed, engines)
@@ -89,6 +95,9 @@ type chaos struct {
 
 func newChaos(t *testing.T, seed uint64, engines bool) *chaos {
 	rules := ledger.Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60, RecountBudget: int(seed % 3 * 4)}
+	if seed >= largePageSeeds {
+		withLargePages(&rules)
+	}
 	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
 	c.clock = rand.New(rand.NewPCG(seed, 1))
 	c.mischief, c.tuning.SearchShare = 0.3*c.random.Float64(), 1

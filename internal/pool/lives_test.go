@@ -31,11 +31,20 @@ func TestLives(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			inSet := func(l *life) { l.stepInSet(oneKindOfSet(seed)) }
 			t.Run("any", func(t *testing.T) { live(t, seed, 250, (*life).step) })
-			t.Run("set", func(t *testing.T) { live(t, seed, 120, func(l *life) { l.stepInSet(oneKindOfSet(seed)) }) })
+			t.Run("set", func(t *testing.T) { live(t, seed, 120, inSet) })
+			if seed%4 < 2 {
+				t.Run("any, in large pages", func(t *testing.T) { live(t, seed, 250, (*life).step, withLargePages) })
+			} else {
+				t.Run("set, in large pages", func(t *testing.T) { live(t, seed, 120, inSet, withLargePages) })
+			}
 		})
 	}
 }
+
+// withLargePages gives them even to jobs of a few shards.
+func withLargePages(rules *ledger.Rules) { rules.FewestPages = 1 }
 
 func firstRules(seed uint64) uint32 { return []uint32{4, 5, schema.Version}[min(seed%7, 2)] }
 
@@ -47,8 +56,8 @@ func oneKindOfSet(seed uint64) schema.SetKind {
 	return study
 }
 
-func live(t *testing.T, seed uint64, steps int, takeStep func(*life)) {
-	l := newLife(t, seed, firstRules(seed))
+func live(t *testing.T, seed uint64, steps int, takeStep func(*life), changes ...func(*ledger.Rules)) {
+	l := newLife(t, seed, firstRules(seed), changes...)
 	for step := range steps {
 		if step == steps/2 {
 			l.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
@@ -82,10 +91,13 @@ type life struct {
 	tail []*schema.Command
 }
 
-func newLife(t testing.TB, seed uint64, version uint32) *life {
+func newLife(t testing.TB, seed uint64, version uint32, changes ...func(*ledger.Rules)) *life {
 	rules := ledger.Rules{
 		TrustStreak: 3, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2,
 		RecheckBlocks: []int{24, 3000}[seed%2], RecountBudget: []int{0, 4, 30}[seed%3],
+	}
+	for _, change := range changes {
+		change(&rules)
 	}
 	l := &life{
 		setRig: &setRig{rig: newRigAt(t, rules, version), lastID: 1000}, follower: newRigAt(t, rules, version),

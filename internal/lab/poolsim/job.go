@@ -156,12 +156,15 @@ func (a *analyst) checkStored(p *process) {
 
 // checkSeal requires a seal to be signed, and to be that of the pages that it is stored with.
 func (a *analyst) checkSeal(j *ledger.Job, pages [][]byte) {
-	want, err := bundle.SealOf(a.contract, a.contract.Kernel, pages)
+	if j.SealedLeastLevel() > 0 {
+		a.s.count("seal of large pages")
+	}
+	want, err := bundle.SealAt(j.SealedLeastLevel(), a.contract, a.contract.Kernel, pages)
 	if err != nil || want.Result != a.want {
 		a.s.violate("promise 1: the subtrees of %s's job do not add up to its hash", a.name)
 	}
 	seal, err := bundle.Verify(j.Result().Seal)
-	if err != nil || !bytes.Equal(seal.PoolKey, signingKey().Public().(ed25519.PublicKey)) || seal.Result != want.Result || seal.Subtrees != want.Subtrees || seal.Contract != want.Contract {
+	if err != nil || !bytes.Equal(seal.PoolKey, signingKey().Public().(ed25519.PublicKey)) || seal.Result != want.Result || seal.Subtrees != want.Subtrees || seal.Contract != want.Contract || seal.LeastLevel != want.LeastLevel {
 		a.s.violate("promise 1: the seal of %s's job is not that of its result: %v", a.name, err)
 	}
 }

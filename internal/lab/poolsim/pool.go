@@ -42,6 +42,7 @@ func newFullPool(s *sim) *fullPool {
 	w := &s.world
 	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), forgetful: s.chance(0.3)}
 	f.rules.Cache = ledger.Cache{} // so that all which may live in the store is read from there
+	f.rules.FewestPages = s.fewestPages
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
 	f.batching = coordinator.Batching{AfterBytes: pick(w, 1, 1, 2000), LeastBytes: pick(w, 0, 0, 500)}
 	f.busy, f.slots = pick(w, 0, 0, 0.5, 1), pick[uint32](w, 1, 1, 1, 4)

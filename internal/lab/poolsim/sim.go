@@ -49,6 +49,8 @@ type sim struct {
 
 	// These have draws of their own, so that a seed whose jobs keep no files, and let no shard fail, runs as if none could.
 	forFiles, forFailures *rand.Rand
+	// fewestPages gives the short jobs of some seeds large pages, and those of others a page for each shard.
+	fewestPages uint64
 	// flipped says that a bit has flipped in some server's memory.
 	flipped bool
 	// replacing says that the operator is changing the members, or restoring the pool.
@@ -94,6 +96,8 @@ func newSim(seed uint64, options Options) *sim {
 		history:   newHistory(),
 		byAddress: map[string]*member{},
 		peers:     map[string]string{},
+
+		fewestPages: []uint64{0, 2, 8}[seed%3],
 	}
 	if !options.NoFiles {
 		s.forFiles, s.forFailures = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))

@@ -27,7 +27,7 @@ func sweep(t *testing.T, options Options) {
 		t.Error(violation)
 	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
-		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files",
+		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files", "seal of large pages",
 		"job that lets shards fail", "job with too many failed shards"}
 	for _, kind := range loads {
 		wanted = append(wanted, kind.name)

@@ -17,10 +17,12 @@ import (
 const (
 	// A first vote, whose cost is unknown, should take at most firstVoteShare of its job's horizon.
 	firstVoteShare = 0.18
-	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
-	blocksPerAgent = 1.5
+	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on, and into fewestBlocks.
+	blocksPerAgent, fewestBlocks = 1.5, 64
 	// A job's cost has settled once it has run for settlingShardTimes of it. That alone makes no block larger than mostSettledShards.
 	settlingShardTimes, mostSettledShards = 6, 128
+	// On a full fleet, blocks grow to the width of a machine once votes take sparedShare of their budget.
+	sparedShare = 1.0 / 8
 	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
 	smallAgent = 0.5
 	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, and cost it one vote more.
@@ -57,7 +59,9 @@ func (d *Dispatcher) harmlessSize(a *agent, w *work, cost float64) float64 {
 	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.SpeedNow()/census.medianSpeed)
 	// The first times to come in are those of the cheapest shards.
 	proven := 1 + w.costs.all.count/float64(max(census.slots, 1))
-	return min(inTime, usual, proven, w.keptSize())
+	// Large pages are for a pool that needs large blocks. Any other fills them only with shards that are shorter than a round trip, since its jobs would end later.
+	kept := max(w.keptSize(0), min(w.keptSize(w.job.LeastLevel()), 2*latency/cost))
+	return min(inTime, usual, proven, kept)
 }
 
 // affordableSize returns the shards in a block with which the servers can keep up with the whole fleet.
@@ -70,7 +74,7 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	if d.costHasSettled(w) {
 		runsPerSecond, proven = census.capacity/cost, max(proven, mostSettledShards)
 	} else if hinted := d.hintedRuns(w); hinted > 0 {
-		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, mostHintedShards)
+		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, d.hintedSize(w))
 	}
 
 	var sentBytes float64 // for each run
@@ -87,7 +91,21 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	// A job whose neighbours are all cut has the whole fleet for a moment. It must not be cut as if that would last.
 	agents := max(min(w.outlook.capacity, census.capacity/float64(max(d.total.busy, 1)))/census.meanCapacity, 1)
 	size := a.capacity() / census.meanCapacity * d.pace.growth() // a leader that is short cannot afford small agents' small blocks
-	return min(min(shards, proven)*min(size/smallAgent, 1), float64(w.contract.Shards)/agents/blocksPerAgent*min(size, 1))
+	// No block holds anybody up while more jobs wait in its line.
+	inLine := float64(w.contract.Shards + d.shardsBehind(w))
+	shards = min(min(shards, proven)*min(size/smallAgent, 1), inLine/agents/blocksPerAgent*min(size, 1))
+	return min(max(shards, d.sparingSize(w, cost)*min(size/smallAgent, 1)), inLine/fewestBlocks)
+}
+
+// sparingSize is for a fleet that several jobs keep full, so that no slot idles for a larger block. One that is no wider than
+// a machine takes little longer than its longest shard, whatever they cost. So it is cut well before the servers would fall behind.
+func (d *Dispatcher) sparingSize(w *work, cost float64) float64 {
+	census := &d.everyone.census
+	if d.total.busy < 2 || census.idleShare >= idleEnough || w.job.Bulky() {
+		return 0
+	}
+	runsPerSecond := census.capacity / cmp.Or(cost, w.costs.hint, d.lastCost)
+	return min(runsPerSecond/(sparedShare*d.pace.votesPerSecond()), max(census.meanSlots, float64(d.tuning.BlockShards)))
 }
 
 // costHasSettled reports whether the job's cost can be believed, though many of its scouts are out. On a busy fleet those wait

@@ -13,9 +13,10 @@ import (
 // are worth a copy, and tells agents to expect long shards. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
-	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives,
-	// since on a busy fleet the scouts wait behind such blocks. The job's own timings count as soon as they are longer.
-	mostHintedShards, hintLife = 64, 64
+	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
+	mostHintedShards, hintLife = 32, 2
+	// They have half of that in a job which would have under hintedBlocks, since a false hint would cost too much of its work.
+	hintedBlocks = 2048
 	// Scouts of shards that take under leastHint seconds are back so soon that no hint is worth its risk.
 	leastHint = 0.1
 )
@@ -53,15 +54,21 @@ func (d *Dispatcher) GuessShardSeconds(j *ledger.Job) float64 {
 }
 
 // hintedRuns returns how many of the job's shards the fleet would run in a second, if its hint were right.
-// That is zero once the hint is too old, or if single shards would do.
+// That is zero once the hint is too old, or if single shards would do. In a line, a job's turn may be over before a scout is back, so there it always holds.
 func (d *Dispatcher) hintedRuns(w *work) float64 {
-	if w.costs.hint < leastHint || d.now > w.began+hintLife*(w.costs.hint+latency) {
+	scoutsWillDo := w.costs.hint < leastHint || d.now > w.began+hintLife*(w.costs.hint+latency)
+	if w.costs.hint == 0 || scoutsWillDo && d.shardsBehind(w) == 0 {
 		return 0
 	}
-	if runs := d.everyone.census.capacity / max(w.costs.hint, w.shardSeconds()); runs > d.pace.planned {
+	if runs := d.everyone.census.capacity / max(w.costs.hint, w.shardSeconds()); runs > d.pace.votesPerSecond() {
 		return runs
 	}
 	return 0
+}
+
+// hintedSize bounds a block that only a hint speaks for.
+func (d *Dispatcher) hintedSize(w *work) float64 {
+	return min(max(float64(w.contract.Shards+d.shardsBehind(w))/hintedBlocks, mostHintedShards/2), mostHintedShards)
 }
 
 // isFilledBy reports whether the agent holds a shard of the job for each of its slots.

@@ -12,14 +12,14 @@ const (
 	startSeconds = 1
 )
 
-// keptSize bounds a block that the servers do not need to be large. One that is larger than the kept
+// keptSize bounds a block that the servers do not need to be large, for pages of some least level. One that is larger than the kept
 // subtrees of a job which ends at the next shard in order would have to be run again for that job.
-func (w *work) keptSize() float64 {
+func (w *work) keptSize(least reduce.LeastLevel) float64 {
 	isStarting := w.hasShortShards() && !w.job.Order().Abreast && float64(w.uncut.next())*w.outlook.shardTime < w.tuning.spedUp(startSeconds)*float64(w.slots())
 	if (w.outlook.horizon < w.tuning.spedUp(stoppableSeconds) || isStarting) && !w.job.Bulky() {
-		return never
+		return float64(uint64(1) << least.KeptLevel(w.contract, w.contract.Shards))
 	}
-	return float64(uint64(1) << reduce.KeptLevel(w.contract, w.uncut.next()+1))
+	return float64(uint64(1) << least.KeptLevel(w.contract, w.uncut.next()+1))
 }
 
 // Slots returns how many a job can count on. For one that is not running, that is the whole fleet's.

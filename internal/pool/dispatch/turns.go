@@ -16,7 +16,8 @@ const (
 	recheckLines, recheckTurn = 16, 2
 	// Jobs that run abreast have the fleet for turnSeconds each, since an agent loads a kernel anew for each job that it turns to.
 	turnSeconds = 2
-	firstTurn   = 32 // shards
+	// A turn has firstTurn shards, or one part in turnsPerLead of those that its job has had.
+	firstTurn, turnsPerLead = 8, 16
 )
 
 // canWait reports whether a job without a work needs none until its turn comes.
@@ -127,9 +128,9 @@ func (d *Dispatcher) advanceTurn(w *work) {
 	d.offer(w)
 }
 
-// turnShards returns the length of a turn. The first are short, so that no job is ever much more than twice as far as another.
+// turnShards returns the length of a turn. They are short, so that a stop at the slowest job loses little of the others.
 func (w *work) turnShards() float64 {
-	turn := float64(max(w.rank.lead, firstTurn))
+	turn := float64(max(w.rank.lead/turnsPerLead, firstTurn))
 	if cost := w.shardSeconds(); cost > 0 {
 		turn = min(turn, w.tuning.spedUp(turnSeconds)*w.roster.census.capacity/cost)
 	}

@@ -20,7 +20,7 @@ func (j *Job) Page(number int) Page { return Page{j.peek(number)} }
 // PageOf returns the page that holds a shard.
 func (j *Job) PageOf(shard uint64) Page { return j.Page(j.pageNumber(shard)) }
 
-// Number returns the page's place in [reduce.Kept].
+// Number returns the page's place among the job's.
 func (p Page) Number() int { return p.page.number }
 
 // Span returns the page's shards.

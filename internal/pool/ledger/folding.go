@@ -69,7 +69,7 @@ func (j *Job) KeptPiecesAtHand() []Piece {
 		return nil
 	}
 	var pieces []Piece
-	for number, span := range reduce.Kept(j.contract) {
+	for number, span := range j.pageSpans() {
 		if j.Result() == nil && !j.peek(number).folded {
 			break
 		}

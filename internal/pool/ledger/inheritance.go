@@ -10,7 +10,10 @@ import (
 // the base's length. So its record has only that, and each page gets those blocks as it is made.
 
 // inheritShards is for a job without pages.
-func (j *Job) inheritShards(shards uint64) {
+func (j *Job) inheritShards(base *Job) {
+	shards := base.contract.Shards
+	j.setLeastLevel(max(j.LeastLevel(), base.LeastLevel())) // or its base's pages might not fit those that a stop gives it
+	j.record.InheritedLeastLevel = base.record.LeastLevel
 	j.record.InheritedShards, j.record.Accepted, j.record.Screened = shards, shards, shards
 	j.countInherited()
 }
@@ -24,14 +27,19 @@ func (j *Job) inheritedBlocks() int {
 	if shards == 0 {
 		return 0
 	}
-	return countKept(shards, reduce.KeptLevel(j.contract, shards))
+	return countKept(shards, j.inheritedLevel())
+}
+
+// inheritedLevel returns that of its base's pages.
+func (j *Job) inheritedLevel() uint8 {
+	return reduce.LeastLevel(j.record.InheritedLeastLevel).KeptLevel(j.contract, j.record.InheritedShards)
 }
 
 // addInherited gives a new page its inherited blocks, which its job's totals have already.
 func (p *page) addInherited() {
 	shards := p.job.record.InheritedShards
 	for start := p.span.Start; start < min(shards, p.span.End()); {
-		b := newBlock(reduce.Largest(start, shards, reduce.KeptLevel(p.job.contract, shards)))
+		b := newBlock(reduce.Largest(start, shards, p.job.inheritedLevel()))
 		b.markInherited()
 		p.add(b)
 		start = spanOf(b).End()

@@ -6,7 +6,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A job of up to about 4,000 shards has a page for each shard, and a larger job may have blocks as large as its pages.
+// Some jobs have a page for each shard, and others may have blocks as large as their pages.
 // The value of such a page is that of its one block, and its voters have agreed on the hash. So no keeper folds it,
 // and it is stored once: the block's first value goes straight to the page's place, and the page is folded when that value wins.
 // The two keepers that add the pages up check each against that hash, as they do any other page.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Job is one submission, and how far it has come.
@@ -103,7 +102,7 @@ func newJob(r *schema.Job) (*Job, error) {
 	if j.contract, err = contract.Decode(r.Order.GetContract()); err != nil {
 		return nil, err
 	}
-	j.pageLevel = reduce.KeptLevel(j.contract, j.contract.Shards)
+	j.pageLevel = j.KeptLevel(j.contract.Shards)
 	if j.countInherited(); r.Archived {
 		j.settled = j.contract.Shards
 	}

@@ -86,7 +86,7 @@ func (book *valueBook) NeedlessMenders(readers []uint64, isMissing func(*schema.
 
 // CratesToRemake returns the crates of a mender's job that have files of the pages which it runs. One that has ended no longer knows which those were.
 func (book *valueBook) CratesToRemake(mender *Job) (crates []*schema.Object) {
-	pages := reduce.Kept(mender.contract)
+	pages := mender.pageSpans()
 	isRun := func(span uint64) bool {
 		b := mender.Block(pages[mender.pageOf(packedSpan(span).unpack().Start).number])
 		return !b.Exists() || !b.Inherited()
@@ -169,6 +169,7 @@ func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schem
 	if err != nil {
 		return Refusal(err.Error())
 	}
+	mender.setLeastLevel(j.LeastLevel())
 	if j.keepsItsBlocks() { // it is screened, and its blocks would not be those of the new crates
 		l.closeScreened(j)
 	}
@@ -186,7 +187,7 @@ func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schem
 			}
 		}
 	}
-	for number, span := range reduce.Kept(j.contract) {
+	for number, span := range j.pageSpans() {
 		if !spoilt[number] && !l.hasDroppedItsFiles(j) {
 			l.inheritBlock(mender, span)
 		}

@@ -51,7 +51,7 @@ func (book *valueBook) MergePlans(j *Job, limit int, eager bool) []Plan {
 
 // MergeLevel returns the level of the largest subtree around a span that may be merged, whatever else is settled.
 func (j *Job) MergeLevel(span reduce.Block) uint8 {
-	return min(reduce.KeptLevel(j.contract, span.End()), j.pageOf(span.Start).span.Level)
+	return min(j.KeptLevel(span.End()), j.pageOf(span.Start).span.Level)
 }
 
 // A merger groups a page's pieces into the largest subtrees that they fill.
@@ -89,7 +89,7 @@ func (m *merger) mayJoin(left, right group) bool {
 	if tooMuch && (m.worthMerging(left) || m.worthMerging(right)) {
 		return false
 	}
-	return left.span.Level < reduce.KeptLevel(m.job.contract, max(right.span.End(), m.prefix))
+	return left.span.Level < m.job.KeptLevel(max(right.span.End(), m.prefix))
 }
 
 func (m *merger) worthMerging(g group) bool {

@@ -23,6 +23,8 @@ type Rules struct {
 	RecheckBlocks int
 	// RecountBudget, if set, replaces what one command may spend on counting blocks again.
 	RecountBudget int
+	// FewestPages is how many a job keeps when its pages are made larger, so that a sample can still be far smaller than the job. Zero leaves them as they are.
+	FewestPages uint64
 	// Cache changes no answer, so coordinators may differ in it.
 	Cache Cache
 }
@@ -45,6 +47,7 @@ func DefaultRules() Rules {
 		SpotCheckEvery:  16,
 		ProbationShards: 500,
 		RecheckBlocks:   3_000_000,
+		FewestPages:     16,
 		Cache:           Cache{Jobs: 2048, Workers: 50_000, WorkerCheckpoints: 600, SetCheckpoints: 20},
 	}
 }

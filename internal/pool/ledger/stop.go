@@ -162,7 +162,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
 	r.AcceptedBefore, r.InPageBytes = 0, 0
-	r.InheritedShards = 0 // it takes those blocks over with the others
+	r.InheritedShards, r.InheritedLeastLevel = 0, 0 // it takes those blocks over with the others
 	r.CrateBytes, r.CratedShards = 0, 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0

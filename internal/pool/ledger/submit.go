@@ -83,6 +83,7 @@ func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job
 	l.stamp(r)
 	j, err := newJob(r)
 	if err == nil {
+		j.setLeastLevel(l.leastLevelFor(j.contract, order))
 		l.inheritFaults(j)
 	}
 	return j, err
@@ -123,9 +124,9 @@ func (l *Ledger) inherit(j, parent *Job) error {
 		return refuse("job %s did not ask for vouched votes, so its extension cannot", name)
 	}
 	if l.RulesVersion() >= 5 {
-		j.inheritShards(parent.contract.Shards)
+		j.inheritShards(parent)
 	} else {
-		for _, span := range reduce.Kept(parent.contract) {
+		for _, span := range parent.pageSpans() {
 			l.inheritBlock(j, span)
 		}
 	}

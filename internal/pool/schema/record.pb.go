@@ -3627,6 +3627,9 @@ type Job struct {
 	NoValueKeys bool `protobuf:"varint,980,opt,name=no_value_keys,json=noValueKeys,proto3" json:"no_value_keys,omitempty"`
 	// What counts in both value_bytes and kept_bytes, and is stored once.
 	InPageBytes uint64 `protobuf:"varint,981,opt,name=in_page_bytes,json=inPageBytes,proto3" json:"in_page_bytes,omitempty"`
+	// The least level of its pages, and that of the job whose kept subtrees it inherits.
+	LeastLevel          uint32 `protobuf:"varint,1000,opt,name=least_level,json=leastLevel,proto3" json:"least_level,omitempty"`
+	InheritedLeastLevel uint32 `protobuf:"varint,1001,opt,name=inherited_least_level,json=inheritedLeastLevel,proto3" json:"inherited_least_level,omitempty"`
 	// The shards of its votes, by the number of the engine that they were run on.
 	EngineRuns []uint64 `protobuf:"varint,230,rep,packed,name=engine_runs,json=engineRuns,proto3" json:"engine_runs,omitempty"`
 	// The shards that a second engine has confirmed before the seal.
@@ -4044,6 +4047,20 @@ func (x *Job) GetNoValueKeys() bool {
 func (x *Job) GetInPageBytes() uint64 {
 	if x != nil {
 		return x.InPageBytes
+	}
+	return 0
+}
+
+func (x *Job) GetLeastLevel() uint32 {
+	if x != nil {
+		return x.LeastLevel
+	}
+	return 0
+}
+
+func (x *Job) GetInheritedLeastLevel() uint32 {
+	if x != nil {
+		return x.InheritedLeastLevel
 	}
 	return 0
 }
@@ -6149,7 +6166,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x9b\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x14\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6208,6 +6225,9 @@ const file_record_proto_rawDesc = "" +
 	"sumsSerial\x12#\n" +
 	"\rno_value_keys\x18\xd4\a \x01(\bR\vnoValueKeys\x12#\n" +
 	"\rin_page_bytes\x18\xd5\a \x01(\x04R\vinPageBytes\x12 \n" +
+	"\vleast_level\x18\xe8\a \x01(\rR\n" +
+	"leastLevel\x123\n" +
+	"\x15inherited_least_level\x18\xe9\a \x01(\rR\x13inheritedLeastLevel\x12 \n" +
 	"\vengine_runs\x18\xe6\x01 \x03(\x04R\n" +
 	"engineRuns\x12/\n" +
 	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +

@@ -1102,6 +1102,8 @@ func (m *Job) CloneVT() *Job {
 	r.SumsSerial = m.SumsSerial
 	r.NoValueKeys = m.NoValueKeys
 	r.InPageBytes = m.InPageBytes
+	r.LeastLevel = m.LeastLevel
+	r.InheritedLeastLevel = m.InheritedLeastLevel
 	r.EarlySampleShards = m.EarlySampleShards
 	r.EngineSample = m.EngineSample.CloneVT()
 	r.FaultyEngines = m.FaultyEngines
@@ -4808,6 +4810,20 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x51
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.InheritedLeastLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedLeastLevel))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LeastLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastLevel))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.InPageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InPageBytes))
@@ -8534,6 +8550,12 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.InPageBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InPageBytes))
+	}
+	if m.LeastLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastLevel))
+	}
+	if m.InheritedLeastLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedLeastLevel))
 	}
 	l = len(m.ChecksAskedBy)
 	if l > 0 {
@@ -18825,6 +18847,44 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InPageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastLevel", wireType)
+			}
+			m.LeastLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLeastLevel", wireType)
+			}
+			m.InheritedLeastLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedLeastLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -32800,6 +32860,44 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InPageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastLevel", wireType)
+			}
+			m.LeastLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLeastLevel", wireType)
+			}
+			m.InheritedLeastLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedLeastLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
