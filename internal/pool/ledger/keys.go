@@ -78,7 +78,7 @@ func ValueKey(serial, start uint64, hash contract.Hash) []byte {
 	return append(numberKey(valueKind, serial, start), hash[:]...)
 }
 
-// KeptKey names the value of the job's kept subtree at a place in [reduce.Kept].
+// KeptKey names the value of the job's kept subtree with a number.
 func (j *Job) KeptKey(page int) []byte { return numberKey(keptKind, j.sumsSerial(), uint64(page)) }
 
 // RootKey names the value of the whole job.
