@@ -67,7 +67,7 @@ func TestAPoolThatIsNeverIdleComesToEverySmallJobsSample(t *testing.T) {
 	const wait = time.Hour
 	for _, leaderLasts := range []time.Duration{10 * wait, wait / 3} {
 		config := NewConfig(fleet.Profile{Agents: 20, Seed: 1, ShardTime: fleet.Duration{Duration: 15 * time.Second}})
-		config.Warm, config.Checked, config.Delays.Tick, config.Tuning.LongestCheckWait = true, false, time.Second, wait.Seconds()
+		config.Warm, config.Checked, config.Delays.Tick, config.Tuning.LongestCheckWait = true, false, time.Second, 2*wait.Seconds()
 		config.Tuning.IdleCheckWait = 600
 		s := New(config)
 		for at := leaderLasts; at < 6*wait; at += leaderLasts {
