@@ -170,6 +170,19 @@ func TestEachPairGetsOneRunByAThirdOwner(t *testing.T) {
 	}
 }
 
+func TestANewcomerEarnsItsRecordOnChecks(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 2)
+	_, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 200, 200, r.ledger.Workers())
+	newcomer := r.enrol("newcomer", "", false)
+	r.leadWithAll()
+	for range 2000 {
+		r.answerRightlyForATick()
+	}
+	if r.checkBooks(); r.ledger.Standing(newcomer) != ledger.Trusted || newcomer.ConfirmedShards() < onTwo {
+		t.Errorf("after checking %d shards it is %s, with a record of %d", onTwo, r.ledger.Standing(newcomer), newcomer.ConfirmedShards())
+	}
+}
+
 func TestChecksGiveWayAtOnceAndGoOnWithTheSameMachines(t *testing.T) {
 	r := pairRig(t, ledger.DefaultRules(), 8)
 	sealed, _, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 1000, 1000, r.ledger.Workers())

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A check is only as good as its checker. So a block names the worker that gave it a third or fourth vote, and the one that ran it
@@ -41,8 +42,11 @@ func (l *Ledger) noteCheckers(j *Job, report *schema.Checked) (unfinished map[ui
 	part, last := &schema.ArchivePart{Since: l.index}, uint64(0)
 	for _, upheld := range report.Upheld {
 		span, w := packedSpan(upheld.Span).unpack(), l.Worker(WorkerID(upheld.Worker))
+		if w == nil || span.Validate(j.contract) != nil || len(upheld.Fingerprint) != fingerprintBytes {
+			continue
+		}
+		l.creditCheck(w, span, upheld.Index)
 		switch {
-		case w == nil || span.Validate(j.contract) != nil || len(upheld.Fingerprint) != fingerprintBytes:
 		case w.voidThrough() > upheld.Index:
 			l.noteLapse(j.checksOf(report.Kind), uint32(j.pageNumber(span.Start)))
 		case j.record.Archived && report.Kind == secondEngine:
@@ -68,6 +72,13 @@ func (l *Ledger) noteCheckers(j *Job, report *schema.Checked) (unfinished map[ui
 		}
 	}
 	return unfinished
+}
+
+// creditCheck lets a newcomer earn its record in idle time. A faulty one is then caught on a check, which costs no job its risk budget.
+func (book *voteBook) creditCheck(w *Worker, span reduce.Block, index uint64) {
+	if book.RulesVersion() >= 7 && w.voidThrough() <= index && w.MayVote() {
+		book.credit(w, span)
+	}
 }
 
 // dropChecksBy is for a thawed page, and a worker whose votes are being counted again.
