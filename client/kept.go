@@ -51,6 +51,13 @@ func (c *Client) KeptFiles(ctx context.Context, job Job, output string) (*KeptFi
 	return files, nil
 }
 
+// ProvisionalFile returns a shard's file while its job runs, if the pool has it yet. It may still change, and nothing checks it.
+func (c *Client) ProvisionalFile(ctx context.Context, id, output string, shard uint64) ([]byte, error) {
+	var file bytes.Buffer
+	err := c.download(ctx, fmt.Sprintf("%s/kept%s/%d?provisional=true", jobPath(id), segment(output), shard), &download{to: &file})
+	return file.Bytes(), err
+}
+
 // Read returns one shard's file, checked against its hash.
 func (k *KeptFiles) Read(ctx context.Context, shard uint64) (kept []byte, err error) {
 	if shard >= uint64(len(k.Digests)) {

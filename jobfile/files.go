@@ -92,6 +92,8 @@ func (j *Job) content(s Spec, input string) (*inputs.Content, error) {
 		return inputs.FromBytes(data), nil
 	} else if data, ok := s.Templates[input]; ok {
 		return inputs.FromBytes(data), nil
+	} else if content, ok := s.atHand[input]; ok {
+		return content, nil
 	} else if result, ok := s.InputResults[input]; ok {
 		return j.resultContent(input, result, s)
 	}

@@ -81,6 +81,7 @@ type Spec struct {
 
 	// casesKey is what a job file calls Cases, if its sweep has several tables.
 	casesKey string
+	atHand   map[string]*inputs.Content // as in a [Loader]
 }
 
 // Job is all that is needed to run or submit a job.

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
@@ -25,6 +26,8 @@ const maxFileBytes = 512 << 10
 type Loader struct {
 	Fetch     Fetch
 	FetchKept FetchKept
+	// AtHand has any inputs that are not to be looked for where the file says.
+	AtHand map[string]*inputs.Content
 }
 
 // Load is [Loader.Load] without a pool.
@@ -54,7 +57,7 @@ func (l Loader) load(text []byte, path string) (*Job, error) {
 	if len(file.sweep) > 0 {
 		return nil, ErrSweep
 	}
-	file.Fetch, file.FetchKept = l.Fetch, l.FetchKept
+	file.Fetch, file.FetchKept, file.atHand = l.Fetch, l.FetchKept, l.AtHand
 	return file.job()
 }
 

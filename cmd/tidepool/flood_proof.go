@@ -30,7 +30,7 @@ func newFloodExportCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			var e proof.Exported
 			size, err := atomicfile.Stream(path, 0o644, func(w io.Writer) (err error) {
-				e, err = proof.Export(cmd.Context(), w, args[0], syspath.Clean(cmp.Or(dir, usualResultsDir(args[0]))), pool.Export)
+				e, err = proof.Export(cmd.Context(), w, args[0], syspath.Clean(cmp.Or(dir, usualResultsDir(args[0]))), pool.Export, proof.WaterFrom(pool))
 				return err
 			})
 			if err != nil {

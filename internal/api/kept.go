@@ -24,7 +24,7 @@ func (s *server) keptFiles(c *call) (keptRange, error) {
 	switch {
 	case err != nil:
 		return keptRange{}, err
-	case job.record.Result == nil:
+	case job.record.Result == nil && (c.parameter("provisional") != "true" || c.PathValue("shard") == ""):
 		return keptRange{}, refuse(http.StatusConflict, "%v", cmp.Or(job.view.Err(), fmt.Errorf("job %s has no result yet: `tidepool wait %[1]s` waits for it", job.view.ID)))
 	}
 	output := c.PathValue("output")
@@ -88,7 +88,11 @@ func (s *server) getKeptFile(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.end = r.start + 1; r.job.contract.MayFail > 0 {
+	r.end = r.start + 1
+	if r.job.record.Result == nil && s.node.EachKeptDigest(c.Context(), r.job.id, r.output, r.start, r.end, func(contract.Digest) error { return nil }) != nil {
+		return nil, refuse(http.StatusConflict, "the file of shard %d has not come yet", r.start)
+	}
+	if r.job.contract.MayFail > 0 && r.job.record.Result != nil {
 		job, err := s.withFailedShards(c, r.job)
 		if c.releaseOutputs(); err != nil {
 			return nil, err

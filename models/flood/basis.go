@@ -21,6 +21,7 @@ type basis struct {
 	Flows []*Job
 	// Only full mode has these: its likeliest reference floods, any others, and any years that were only a trial.
 	likeliest, worst, tried []*Job
+	water                   *solvedYears
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
@@ -30,9 +31,9 @@ func (b basis) ladder() []*Job { return slices.Concat(b.Flows, b.likeliest) }
 // firstFloods are the stages that solve a scenario's floods before its years. The ladder is its flows, or in full mode its maps.
 type firstFloods struct{ ladder, maps, worst stage[[]*Job] }
 
-// floodKeys returns what decides each of those for a scenario.
+// floodKeys returns what decides each of those for a scenario. A job is read at one set of plots, so those count too.
 func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash) {
-	flows = contract.HashOf(sim.Encode(holding(scenario.Site)))
+	flows = contract.HashOf(append(sim.Encode(holding(scenario.Site)), sim.Encode((*sim.Plots)(&scenario.Site.Plots))...))
 	likeliest = contract.HashOf(slices.Concat(flows[:], sim.Encode(&scenario.Peaks)))
 	return flows, likeliest, contract.HashOf(fmt.Append(likeliest[:], scenario.Site.Draws.Reaches))
 }
@@ -67,6 +68,7 @@ func (p planner) startFloods(ctx context.Context, group *errgroup.Group) (all []
 
 // startBases returns each scenario's. With trials, full mode may first try a few years.
 func (p planner) startBases(ctx context.Context, group *errgroup.Group, floods []firstFloods, calm stage[calmDays], trials bool) (bases []stage[basis]) {
+	waters := p.shareYears(calm)
 	for i, own := range floods {
 		bases = append(bases, start(group, func() (b basis, err error) {
 			ladder, unsolved := own.ladder()
@@ -75,7 +77,7 @@ func (p planner) startBases(ctx context.Context, group *errgroup.Group, floods [
 			if err = cmp.Or(unsolved, unchecked, unsorted); err != nil {
 				return b, err
 			}
-			b.scenario = days.leftOut.outOf(p.study.Scenarios[i])
+			b.scenario, b.water = days.leftOut.outOf(p.study.Scenarios[i]), waters[i].value()
 			if p.study.Mode != sim.Full {
 				b.Flows = ladder
 			} else if b.likeliest, b.worst = ladder, worst; trials {

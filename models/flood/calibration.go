@@ -80,7 +80,7 @@ func (p planner) calibrate(ctx context.Context, cells *laidCells) (evidence, err
 			sim.NearestOutput: {Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat},
 		}}
 		group.Go(func() (err error) {
-			jobs[i], err = p.writeAndRun(ctx, "observed"+strconv.Itoa(i+1), file, map[string][]byte{sim.EventInput: sim.Encode(&flood.Event)})
+			jobs[i], err = p.writeAndRun(ctx, "observed"+strconv.Itoa(i+1), file, map[string][]byte{sim.EventInput: sim.Encode(&flood.Event), sim.PlotsInput: sim.Encode((*sim.Plots)(&site.Plots))})
 			return err
 		})
 	}

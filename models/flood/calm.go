@@ -89,20 +89,19 @@ func (p planner) findInTheWater(ctx context.Context, solving stage[[]*Job]) (day
 	return days, p.checkDoubt(found, losses)
 }
 
+// calmSuffix is that of a years job which prices the buildings in the water too, and so gives no loss so far.
+const calmSuffix = "-calm"
+
 // lossesOfFewYears returns each building's average in the baseline.
 func (p *calmSearch) lossesOfFewYears(ctx context.Context) ([]float64, error) {
 	brief := *p.study
 	brief.Years, brief.YearsPerShard = 2*fewestYears, 1
-	job, err := yearsJob(&brief, basis{scenario: &p.study.Scenarios[0]}, p.dir, "-calm", simulation{})
+	few, err := p.with(&brief).goOn(ctx, basis{scenario: &p.study.Scenarios[0], water: &solvedYears{name: study.Baseline}}, calmSuffix, simulation{})
 	if err != nil {
 		return nil, err
 	}
-	job.ofBaseline = false // it prices the buildings in the water, so it is no loss so far
-	if err := p.run(ctx, job); err != nil {
-		return nil, err
-	}
-	p.jobs = append(p.jobs, job)
-	return readYears(&brief, yearsJobs{job}).BuildingLoss, nil
+	p.jobs = append(p.jobs, few.Years)
+	return readYears(&brief, few.allYears()).BuildingLoss, nil
 }
 
 // checkDoubt takes every building's average loss, and refuses if the unsure ones have too much of it.
@@ -183,7 +182,7 @@ func (p *calmSearch) damagedYearly(ctx context.Context, ladder []solved) (rows [
 		return nil, yearly, err
 	}
 	p.jobs = append(p.jobs, job)
-	yearly.depths = job.Result.Outputs[sim.DepthsOutput].Floats(0)
+	yearly = job.pilots()[0]
 	return damagedBy(yearly, &baseline.Portfolio), yearly, nil
 }
 

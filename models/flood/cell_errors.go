@@ -47,15 +47,9 @@ const ofOneFlood = 3
 type splitFlood struct{ whole, split solved }
 
 func readSplit(jobs []*Job) (floods []splitFlood) {
-	read := func(job *Job, row int) solved {
-		flood := solved{depths: job.Result.Outputs[sim.DepthsOutput].Floats(row)}
-		if tiles := job.Result.Outputs[sim.TilesOutput]; tiles.Rows() > 0 { // a sub-grid has none
-			flood.tiles = tiles.Floats(row)
-		}
-		return flood
-	}
-	for row := range jobs[0].Result.Outputs[sim.DepthsOutput].Rows() {
-		floods = append(floods, splitFlood{whole: read(jobs[1], row), split: read(jobs[0], row)})
+	split := jobs[0].pilots()
+	for row, whole := range jobs[1].pilots() {
+		floods = append(floods, splitFlood{whole, split[row]})
 	}
 	return floods
 }

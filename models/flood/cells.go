@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -126,8 +125,8 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	if err != nil {
 		return nil, err
 	}
-	for row := range pilots {
-		depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
+	for _, flood := range job.pilots() {
+		depths = append(depths, flood.depths[1:])
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -136,13 +135,28 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	return depths, nil
 }
 
-// solvePilots runs a pilot job. It gives each flood's depths at the site's plots.
+// solvePilots runs a pilot job, whose floods are read at the site's plots.
 func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, peaks *sim.Peaks, pilots sim.Pilots) (*Job, error) {
-	file := jobFile{Args: []string{sim.Probe}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{
-		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+	return p.solvePilotsBy(ctx, sim.Probe, label, site, peaks, pilots)
+}
+
+// solvePilotsBy does so by one of the kernel's tasks. The rarest floods, which come last, take several times as long as the rest. So its shards run backward.
+func (p planner) solvePilotsBy(ctx context.Context, task, label string, site *sim.Site, peaks *sim.Peaks, pilots sim.Pilots) (*Job, error) {
+	cells, backward := len(site.River.Terrain.Bed), slices.Clone(pilots)
+	if slices.Reverse(backward); task == sim.Split {
+		cells *= 4
+	}
+	file := jobFile{Args: []string{task}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{
+		sim.WaterOutput: waterOutput(cells, 0, 1), sim.TilesOutput: tilesOutput,
 	}}
-	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(peaks), sim.PilotsInput: sim.Encode(&pilots)}
-	return p.writeAndRun(ctx, label, file, inputs)
+	return p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(peaks), sim.PilotsInput: sim.Encode(&backward)})
+}
+
+// pilots returns such a job's floods, in the order in which they were asked for.
+func (j *Job) pilots() []solved {
+	floods := j.solved()
+	slices.Reverse(floods)
+	return floods
 }
 
 // solveFinest solves a comparison on the finest cells, and on a scenario's sub-grid. Pilots look at the

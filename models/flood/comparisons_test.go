@@ -214,9 +214,10 @@ flows = { unit = "m3/s", log_mean = 2.4, log_sd = 0.2, log_skew = 0 }
 inflow = { edge = "east", from = 80, to = 160 }
 sea = { edge = "west", below = -1, level = 0.5 }`)
 	whole, finer := load(t, site, nil).Scenarios[0].Site, load(t, onSmallerCells(site, 2), nil).Scenarios[0].Site
-	whole.Plots[0].South = 0.25
-	split, _ := sim.SolveSplit(whole, whole.Draws.Likeliest(500))
-	if own, want := whole.Solve(500).Depths()[1], finer.Solve(500).Depths()[1]; !(math.Abs(split[1]-want) < math.Abs(own-want)/3) {
-		t.Errorf("the house has %.3f m of water, %.3f m on split cells, and %.3f m on a finer terrain", own, split[1], want)
+	quarter := whole.Plots[0]
+	quarter.Cell = whole.River.Terrain.Quarters(quarter.Cell)[2]
+	split := sim.SolveSplit(whole, whole.Draws.Likeliest(500)).WetCells().Over(&quarter)
+	if own, want := whole.Solve(500).Depths()[1], finer.Solve(500).Depths()[1]; !(math.Abs(split-want) < math.Abs(own-want)/3) {
+		t.Errorf("the house has %.3f m of water, %.3f m on split cells, and %.3f m on a finer terrain", own, split, want)
 	}
 }

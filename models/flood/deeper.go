@@ -12,7 +12,7 @@ import (
 // No few references can show the deepest water of every set of breaches, or the shallowest of every range, but the years' own counts do.
 func (p planner) coverDepths(ctx context.Context, b basis, years simulation) (_ simulation, err error) {
 	s, terrain := p.study, &b.scenario.Site.River.Terrain
-	periods, cells := mappedPeriods(s), len(terrain.Bed)
+	periods := mappedPeriods(s)
 	if s.Mode != sim.Full || len(periods) == 0 {
 		return years, nil
 	}
@@ -21,7 +21,7 @@ func (p planner) coverDepths(ctx context.Context, b basis, years simulation) (_ 
 		commonest = 1 / yearlyChance
 	}
 	for {
-		marks, _ := b.references(years.deeper).marks(s, cells) // as for the job
+		marks := years.Years.solver().marks
 		passed := readExceedance(years.allYears(), sim.DepthWeightOutput, 0, marks.Marks)
 		weight := years.allYears().weight()
 		fewest, most := weight/periods[len(periods)-1], weight/commonest

@@ -48,6 +48,7 @@ func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner
 	group, ctx := errgroup.WithContext(ctx)
 	ladders := p.startDraftFloods(ctx, group)
 	calm := start(group, func() (calmDays, error) { return p.findInTheWater(ctx, ladders[0]) })
+	waters := p.shareYears(calm)
 	for i, scenario := range s.Scenarios {
 		group.Go(func() error {
 			ladder, unsolved := ladders[i]()
@@ -55,7 +56,7 @@ func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner
 			if err = cmp.Or(unsolved, err); err != nil {
 				return err
 			}
-			years, err := p.goOn(ctx, basis{scenario: days.leftOut.outOf(scenario), Flows: ladder}, "-years", simulation{})
+			years, err := p.goOn(ctx, basis{scenario: days.leftOut.outOf(scenario), Flows: ladder, water: waters[i].value()}, yearsSuffix, simulation{})
 			if err == nil {
 				found := readYears(s, years.allYears())
 				draft.Scenarios[i] = DraftScenario{scenario.Name, found.AverageAnnualLoss, found.StandardError}

@@ -72,8 +72,8 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 		b.ladder, b.cut = ladder.ofAverage()
 		ofPeriod, floods = ladder.ofPeriod, slices.Clone(rungs.floods)
 	} else if s.weighted != nil {
-		unrest, perYear := sim.ReadUnrest(jobs.allYears().sums(sim.UnrestOutput)), cents*float64(plan.Study.Years)
-		b.cut, b.cutMargin = (unrest.Losses.Later-unrest.Losses.AtEnd)/perYear, z95*math.Sqrt(unrest.Scatter)/perYear
+		late, perYear := sim.ReadLateLosses(jobs.allYears().sums(sim.LateOutput)), cents*float64(plan.Study.Years)
+		b.cut, b.cutMargin = (late.Later-late.AtEnd)/perYear, z95*math.Sqrt(late.Scatter)/perYear
 	}
 	if jobs.compared != nil {
 		ladder := priceLadder(floods, portfolio)

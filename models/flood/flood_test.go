@@ -101,7 +101,7 @@ func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
 		if flow > 95 {
 			behindLevee = 2
 		}
-		floods = append(floods, solved{depths: []float64{flow}, tiles: []float64{flow / 50, behindLevee}})
+		floods = append(floods, solved{standing: standing{depths: []float64{flow}}, tiles: []float64{flow / 50, behindLevee}})
 	}
 	flows := extraFlows(floods, 9)
 	if len(flows) != 9 || flows[0] <= 80 || flows[8] >= 110 || !slices.Equal(flows[3:6], []float64{92.5, 95, 97.5}) {
@@ -113,7 +113,7 @@ func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
 	if flows := extraFlows(floods, 20); flows[3] >= 50 {
 		t.Errorf("with a small jump in common floods as well, the extra flows are %v", flows)
 	}
-	dry := []solved{{depths: []float64{10, 0}}, {depths: []float64{20, 0}}, {depths: []float64{30, 0}}}
+	dry := []solved{{standing: standing{depths: []float64{10, 0}}}, {standing: standing{depths: []float64{20, 0}}}, {standing: standing{depths: []float64{30, 0}}}}
 	if flows := extraFlows(dry, 2); !slices.Equal(flows, []float64{15, 25}) {
 		t.Errorf("with no jump, the extra flows are %v", flows)
 	}
@@ -247,7 +247,7 @@ type wrongRows struct{}
 func (wrongRows) Run(ctx context.Context, job *Job) error {
 	err := Local{}.Run(ctx, job)
 	if err == nil && job.Label == "baseline-flows" {
-		job.Result.Outputs[sim.DepthsOutput] = job.Result.Outputs[sim.ReachedOutput]
+		job.Result.Outputs[sim.TilesOutput] = job.Result.Outputs[sim.ReachedOutput]
 	}
 	return err
 }

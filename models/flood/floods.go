@@ -6,42 +6,47 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A solved is one flood of a flows job or a maps job.
+// A solved is one flood of a job whose water the study reads.
 type solved struct {
-	depths []float64 // the flow, then each building's
+	standing
 	tiles  []float64
 	chance float64 // of a year passing its size
-
-	// Only a flows job has these.
-	later []float64 // each building's depth, had the flood gone on
-	wet   []byte    // a row of sim.WetOutput
-	films []byte    // a row of sim.FilmOutput
+	wet    []byte  // a row of sim.WetOutput, in a flows job
 }
-
-func (s solved) flow() float64 { return s.depths[0] }
 
 // floodsOf returns the floods that some jobs have solved, smallest first.
 func floodsOf(jobs []*Job) (floods []solved) {
 	for _, job := range jobs {
-		outputs, first := job.Result.Outputs, len(floods)
-		for row := range outputs[sim.DepthsOutput].Rows() {
-			floods = append(floods, solved{depths: outputs[sim.DepthsOutput].Floats(row), tiles: outputs[sim.TilesOutput].Floats(row), chance: outputs[sim.ChanceOutput].Float(row, 0)})
-		}
-		if table, ofFlows := outputs[sim.WetOutput]; ofFlows {
-			wet, films := bytesByRow(table), bytesByRow(outputs[sim.FilmOutput])
-			for row := range table.Rows() {
-				flood := &floods[first+row]
-				flood.later, flood.wet, flood.films = outputs[sim.LaterOutput].Floats(row), wet[row], films[row]
-			}
-		}
+		floods = append(floods, job.solved()...)
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
+	return floods
+}
+
+// solved returns each shard's flood, with what the job's outputs say of it.
+func (j *Job) solved() []solved {
+	outputs, floods := j.Result.Outputs, make([]solved, len(j.water))
+	var wet [][]byte
+	if table, ofFlows := outputs[sim.WetOutput]; ofFlows {
+		wet = bytesByRow(table)
+	}
+	for row, water := range j.water {
+		floods[row].standing = water
+		if tiles, found := outputs[sim.TilesOutput]; found {
+			floods[row].tiles = tiles.Floats(row)
+		}
+		if chances, found := outputs[sim.ChanceOutput]; found {
+			floods[row].chance = chances.Float(row, 0)
+		}
+		if wet != nil {
+			floods[row].wet = wet[row]
+		}
+	}
 	return floods
 }
 
@@ -58,10 +63,7 @@ func shallowestInput(site *sim.Site, floods []solved) []byte {
 		if first < 0 {
 			continue
 		}
-		least := plot.Bed - plot.Ground + damage.WetDepth
-		if floods[first].films[i/8]>>(i%8)&1 != 0 {
-			least = plot.Bed - plot.Ground + site.Film
-		}
+		least := plot.Bed - plot.Ground + floods[first].kept.FilmAt(plot.Cell)
 		for _, flood := range floods[first:] {
 			least = min(least, cmp.Or(flood.depths[1+i], least))
 		}

@@ -23,7 +23,7 @@ type MapLoss struct {
 // mappedFloods returns a scenario's maps as floods whose sizes are their return periods.
 func mappedFloods(maps *study.Maps) (floods []solved) {
 	for _, m := range maps.Floods {
-		floods = append(floods, solved{depths: append([]float64{m.Period}, m.Depths...)})
+		floods = append(floods, solved{standing: standing{depths: append([]float64{m.Period}, m.Depths...)}})
 	}
 	return floods
 }

@@ -117,10 +117,10 @@ type spacedMarks struct {
 	step float64
 }
 
-// marks returns as close ones as fit a years job's outputs, beside its buildings'.
-func (r references) marks(s *study.Study, cells int) (spacedMarks, error) {
+// marks returns as close ones as fit a years job's outputs, beside so many other values.
+func (r references) marks(s *study.Study, cells, taken int) (spacedMarks, error) {
 	const otherValues = 1000
-	room := (contract.MaxOutputValues - 2*len(s.Buildings) - otherValues) * sim.CountersPerWord(s.Years)
+	room := (contract.MaxOutputValues - taken - otherValues) * sim.CountersPerWord(s.Years)
 	if cells+chance.Replicates*sim.SampledCells > room/2 {
 		return spacedMarks{}, fmt.Errorf("full mode takes at most %d of the solver's cells; clip the terrain, or raise hydraulics.subgrid", room/2-chance.Replicates*sim.SampledCells)
 	}
@@ -161,6 +161,7 @@ type exceedance struct {
 func readExceedance(jobs yearsJobs, output string, from int, marks sim.Marks) exceedance {
 	counters := make([]sim.Counters, len(jobs))
 	for i, job := range jobs {
+		job = job.solver()
 		counters[i] = sim.NewCounters(from+marks.Counters(), int(job.number(2)))
 		file, _ := job.Result.Outputs[output].File()
 		for word := range min(len(counters[i].Words), len(file)/contract.ValueBytes) {

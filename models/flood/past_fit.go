@@ -55,7 +55,7 @@ func (p planner) startPastFits(ctx context.Context, group *errgroup.Group, doubt
 func (p planner) solvePastFit(ctx context.Context, scenario *study.Scenario, gauge int, record *Job) ([]*Job, error) {
 	floods := sim.BeyondMarks * sim.FloodsPerPeak(len(scenario.Site.Draws.Reaches))
 	file := jobFile{Args: []string{sim.Beyond, strconv.Itoa(gauge)}, Seed: "none", Shards: uint64(floods), site: &scenario.Site, Outputs: map[string]output{
-		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(scenario.Site.Plots), Reduce: contract.Concat},
+		sim.WaterOutput:  waterOutput(len(scenario.Site.River.Terrain.Bed), 0, 1),
 		sim.ChanceOutput: {Type: contract.F64, Length: 1, Reduce: contract.Concat},
 	}}
 	peaks := sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: sim.BeyondMarks, Chosen: record.Result.Outputs[sim.BeyondOutput].Floats(0)}
@@ -77,10 +77,8 @@ type pastLoss struct {
 func (p pastFit) losses(portfolio *damage.Portfolio) (losses []pastLoss, first float64) {
 	var shares, parts []float64
 	for _, job := range p.floods {
-		depths := job.Result.Outputs[sim.DepthsOutput]
-		for row := range depths.Rows() {
-			share := job.Result.Outputs[sim.ChanceOutput].Float(row, 0)
-			shares, parts = append(shares, share), append(parts, share*roughLoss(depths.Floats(row)[1:], portfolio)/cents)
+		for _, flood := range job.solved() {
+			shares, parts = append(shares, flood.chance), append(parts, flood.chance*roughLoss(flood.depths[1:], portfolio)/cents)
 		}
 	}
 	perPeak := len(shares) / sim.BeyondMarks

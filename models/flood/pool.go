@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
 // Pool runs one study's jobs on a pool, as a set in which each job's label is its place.
@@ -150,7 +152,7 @@ func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
 		return err
 	}
 	defer submitTurns.Release(1)
-	options := client.SubmitOptions{Set: p.set, Place: job.Label, Afresh: afresh, Labels: []string{"flood"}, Sources: p.sourcesSoFar()}
+	options := client.SubmitOptions{Set: p.set, Place: job.Label, Afresh: afresh, Labels: []string{"flood"}, Sources: p.sourcesOf(job)}
 	if job.Result, err = p.Client.Submit(ctx, job.File, options); err == nil && job.Result.WorkKept {
 		job.Result, err = p.Client.Change(ctx, job.Result.ID, client.Change{Paused: new(false), Timeout: job.File.Timeout.String()})
 	}
@@ -177,7 +179,14 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 	}
 	job.Result = result
 	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended
-	return nil
+	if !job.NeedsWater() {
+		return nil
+	}
+	files, err := FetchWater(ctx, p.Client, result)
+	if err != nil {
+		return fmt.Errorf("%w; running the study again picks it up", err)
+	}
+	return job.SetWater(files)
 }
 
 // look reads a job's provisional outputs. The study does without them if they do not come soon.
@@ -185,7 +194,11 @@ func (p *Pool) look(ctx context.Context, job *Job) {
 	const patience = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if now, err := p.Client.Outputs(ctx, job.Result.ID); err == nil && now.ProvisionalShards > 0 {
+	if job.interimFiles != nil {
+		job.interimFiles(func(shard uint64) ([]byte, error) {
+			return p.Client.ProvisionalFile(ctx, job.Result.ID, sim.WaterOutput, shard)
+		})
+	} else if now, err := p.Client.Outputs(ctx, job.Result.ID); err == nil && now.ProvisionalShards > 0 {
 		job.interim(now.Outputs, now.ProvisionalShards)
 	}
 }
@@ -198,8 +211,14 @@ func (p *Pool) addSource(job client.Job) {
 	}
 }
 
-func (p *Pool) sourcesSoFar() []jobfile.Source {
+// sourcesOf returns those so far, and first the job whose floods one prices, which its file names.
+func (p *Pool) sourcesOf(job *Job) []jobfile.Source {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sources
+	if job.floods == nil {
+		return p.sources
+	}
+	floods := job.floods.Result.AsSource()
+	sources := append([]jobfile.Source{floods}, slices.DeleteFunc(slices.Clone(p.sources), func(s jobfile.Source) bool { return s == floods })...)
+	return sources[:min(len(sources), client.MaxRestsOn)]
 }

@@ -150,7 +150,7 @@ func (p planner) reachPrecision(ctx context.Context, bases []stage[basis]) (prec
 			group.Go(func() error {
 				b, err := bases[i]()
 				if err == nil {
-					years[i], err = p.with(r.study).runRound(ctx, b, years[i])
+					years[i], err = p.with(r.study).runRound(ctx, p.study.Years, b, years[i])
 				}
 				if err == nil {
 					found[i] = readYears(r.study, years[i].allYears())
@@ -174,8 +174,8 @@ func (p planner) reachPrecision(ctx context.Context, bases []stage[basis]) (prec
 }
 
 // runRound brings a scenario's years up to the study's. Full mode solves only the new ones.
-func (p planner) runRound(ctx context.Context, b basis, last simulation) (simulation, error) {
-	s, suffix := p.study, "-years"
+func (p planner) runRound(ctx context.Context, firstRound uint64, b basis, last simulation) (simulation, error) {
+	s, suffix := p.study, yearsSuffix
 	if b.scenario.Name == study.Baseline || last.Years != nil {
 		suffix = fmt.Sprint(suffix, s.Years)
 	}
@@ -189,5 +189,36 @@ func (p planner) runRound(ctx context.Context, b basis, last simulation) (simula
 			last.Begun, last.superseded = nil, slices.Concat(last.superseded, done)
 		}
 	}
-	return p.runYears(ctx, b, suffix, last)
+	steps, before := p.stepsOfRound(firstRound, yearsJobs(last.Begun).years()), last
+	group, ctx := errgroup.WithContext(ctx)
+	for i := 1; i < len(steps); i++ { // whose floods need not wait for the step before
+		group.Go(func() error {
+			_, err := steps[i].solveYears(ctx, b, yearsSuffix, steps[i-1].study.Years, before)
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		for _, step := range steps[:len(steps)-1] {
+			if last, err = step.goOn(ctx, b, fmt.Sprint(yearsSuffix, step.study.Years), last); err != nil {
+				return err
+			}
+			last.Begun = last.allYears()
+		}
+		last, err = p.runYears(ctx, b, suffix, last)
+		return err
+	})
+	err := group.Wait()
+	return last, err
+}
+
+// stepsOfRound returns a planner for each of a round's jobs, which go on from some years. Full mode cuts it wherever
+// a round could have ended. Other buildings may give other rounds, and those then still have the same jobs of floods.
+func (p planner) stepsOfRound(firstRound, done uint64) (steps []planner) {
+	r := rounds{study: new(*p.study)}
+	for r.study.Years = firstRound; p.study.Mode == sim.Full && r.study.Years < p.study.Years; r.study.Years = r.toward(0) {
+		if years := r.study.Years; years > done && sim.CountersPerWord(years) == sim.CountersPerWord(p.study.Years) {
+			steps = append(steps, p.with(new(*r.study)))
+		}
+	}
+	return append(steps, p)
 }

@@ -42,7 +42,7 @@ type nearFloods struct {
 	meanLoss float64 // in the years in which they do any damage
 }
 
-// moved returns the share by which their loss changes, given two rows of sim.DepthsOutput for the flood that stands for them.
+// moved returns the share by which their loss changes, given two rows of depths for the flood that stands for them.
 // One that barely does damage may do many times as much on other cells, which says little of the costly ones near it.
 func (n nearFloods) moved(from, to []float64, portfolio *damage.Portfolio) float64 {
 	loss := roughLoss(from[1:], portfolio)

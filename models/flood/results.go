@@ -195,8 +195,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
-			marks, _ := jobs.references(jobs.deeper).marks(s, cells) // as for the job
-			all := jobs.allYears()
+			all, marks := jobs.allYears(), job.solver().marks
 			passed := readExceedance(all, sim.DepthWeightOutput, 0, marks.Marks)
 			weight := all.weight()
 			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return passed.depth(cell, weight/sim.MapPeriods[period]) })
@@ -206,7 +205,8 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.walls.jobs, jobs.tried, jobs.superseded, jobs.Begun) {
+		all := yearsJobs(slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.walls.jobs, jobs.tried, jobs.superseded, jobs.allYears())).withFloods()
+		for _, earlier := range all[:len(all)-1] {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
 		scenario.Floods = append(scenario.Floods, balances(s, jobs.ladder()...)...)

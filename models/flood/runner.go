@@ -17,7 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// A Runner computes a job and sets its result, or fails. It is given many at once. Neither
+// A Runner computes a job and sets its result and any water, or fails. It is given many at once. Neither
 // [Local] nor [Pool] computes an unchanged job twice.
 type Runner interface {
 	Run(ctx context.Context, job *Job) error
@@ -42,15 +42,19 @@ type Local struct{ Progress Progress }
 const localNote = "result.cache"
 
 // Run implements Runner.
-func (l Local) Run(ctx context.Context, job *Job) (err error) {
-	root := job.rememberedRoot()
-	if root == nil {
-		if root, err = l.compute(ctx, job); err != nil {
-			return err
-		}
+func (l Local) Run(ctx context.Context, job *Job) error {
+	take := func(root *reduce.Value) error {
+		job.Result = client.Computed(job.File.Name, job.File.Contract, root)
+		return job.ReadKept(ctx)
 	}
-	job.Result = client.Computed(job.File.Name, job.File.Contract, root)
-	return nil
+	if root := job.rememberedRoot(); root != nil && take(root) == nil {
+		return nil
+	}
+	root, err := l.compute(ctx, job)
+	if err != nil {
+		return err
+	}
+	return take(root)
 }
 
 // localTurns lets one job fill the cores that another's last shards leave idle. More would only take memory.
@@ -81,6 +85,10 @@ func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
 		return nil, err
 	}
 	defer runner.Close()
+	if err := forget(job.KeptIn()); err != nil {
+		return nil, err
+	}
+	runner.Keep = compute.KeepIn(job.KeptIn())
 	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
 	l.Progress.tell(job, 0, "")
 	root, err := job.computeBy(ctx, runner)
@@ -104,7 +112,9 @@ func (j *Job) computeBy(ctx context.Context, runner *compute.Runner) (*reduce.Va
 			return err
 		}
 		looks.ifDue(func() {
-			if first, err := folder.Value(); err == nil {
+			if j.interimFiles != nil {
+				j.interimFiles(j.readKeptFile)
+			} else if first, err := folder.Value(); err == nil {
 				j.interim(first.Outputs(), folder.Next())
 			}
 		})
@@ -122,7 +132,9 @@ type looks struct {
 	began, due time.Time
 }
 
-func newLooks(job *Job) *looks { return &looks{wanted: job.interim != nil, began: time.Now()} }
+func newLooks(job *Job) *looks {
+	return &looks{wanted: job.interim != nil || job.interimFiles != nil, began: time.Now()}
+}
 
 // ifDue looks ever less often, and for no more than a twentieth of the time.
 func (l *looks) ifDue(look func()) {

@@ -195,7 +195,7 @@ func TestAResultThatStoppedTheLastRunIsComputedAfresh(t *testing.T) {
 		}
 		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
 	})
-	terms := &contract.Contract{Shards: 7, Args: []string{sim.Flows}, Outputs: []contract.Output{{Name: sim.DepthsOutput, Reduce: contract.Concat}}}
+	terms := &contract.Contract{Shards: 7, Args: []string{sim.Flows}, Outputs: []contract.Output{{Name: sim.TilesOutput, Reduce: contract.Concat}}}
 	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: terms}}
 	if err := (&Pool{Client: serve(t, sealed)}).Run(t.Context(), job); err != nil || afresh.Load() != 1 {
 		t.Errorf("a result without its rows was asked for afresh %d times: %v", afresh.Load(), err)

@@ -46,7 +46,7 @@ type sizedBalance struct {
 
 func readBalances(jobs ...*Job) (floods []sizedBalance) {
 	for _, job := range jobs {
-		table := job.Result.Outputs[sim.BalanceOutput]
+		table := job.output(sim.BalanceOutput)
 		for row := range table.Rows() {
 			size, balance := sim.ReadBalance(table.Floats(row))
 			floods = append(floods, sizedBalance{size, balance})
@@ -135,7 +135,8 @@ func costlyFloods(missed float64) string {
 // They may be so many times further from having settled than a whole study's.
 func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs, leeway float64) error {
 	unrest, which := sim.ReadUnrest(jobs.sums(sim.UnrestOutput)), anyFloods
-	missed, tooMuch := unrest.Losses.Missed(leeway * math.Sqrt(unrest.Scatter))
+	late := sim.ReadLateLosses(jobs.sums(sim.LateOutput))
+	missed, tooMuch := late.Missed(leeway * math.Sqrt(late.Scatter))
 	switch {
 	case unrest.Leaky > 0:
 		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)

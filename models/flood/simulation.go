@@ -33,9 +33,9 @@ func (p planner) startYears(ctx context.Context, group *errgroup.Group, bases []
 			}
 			p, own := p.with(reached.study), reached.scenarios[i]
 			if own.Years == nil && !run {
-				own.Years, err = yearsJob(p.study, b, p.dir, "-years", own)
+				own.Years, err = yearsJob(p.study, b, p.dir, yearsSuffix, own)
 			} else if own.Years == nil {
-				own, err = p.runYears(ctx, b, "-years", own)
+				own, err = p.runYears(ctx, b, yearsSuffix, own)
 			}
 			if err != nil || !run {
 				return own, err
@@ -48,7 +48,7 @@ func (p planner) startYears(ctx context.Context, group *errgroup.Group, bases []
 
 // goOn returns a simulation with a last job that has run, and that brings those which are Begun up to the study's years.
 func (p planner) goOn(ctx context.Context, b basis, suffix string, from simulation) (_ simulation, err error) {
-	if from.Years, err = yearsJob(p.study, b, p.dir, suffix, from); err == nil {
+	if from.Years, err = p.pricingJob(ctx, b, suffix, from); err == nil {
 		err = p.run(ctx, from.Years)
 	}
 	return from, err

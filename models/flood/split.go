@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -34,20 +33,15 @@ func (p planner) solveSplit(ctx context.Context, cells *laidCells, index int, c 
 	for i := range probes {
 		probes[i].Cell = terrain.Quarters(probes[i].Cell)[i%4]
 	}
-	split, how := withPlots(cells.asRead.Halved(&cells.asRead.Scenarios[index]), probes), sim.Unsplit
+	split, task := withPlots(cells.asRead.Halved(&cells.asRead.Scenarios[index]), probes), sim.Probe
 	if !scenario.HasLevees() { // the kernel can then split the cells, from an input a quarter as large
-		split, how = towardQuarters(*whole, split), sim.Split
-	}
-	outputs := map[string]output{
-		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(whole.Plots), Reduce: contract.Concat},
-		sim.TilesOutput:  {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
+		split.River, task = whole.River, sim.Split
 	}
 	for _, side := range []struct {
-		label, how string
-		site       *sim.Site
-	}{{"split", how, split}, {"unsplit", sim.Unsplit, whole}} {
-		file := jobFile{Args: []string{side.how}, Seed: "none", Shards: uint64(len(floods)), site: c.site(*side.site), Outputs: outputs}
-		job, err := p.writeAndRun(ctx, prefix+side.label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.PilotsInput: sim.Encode(&floods)})
+		label, task string
+		site        *sim.Site
+	}{{"split", task, split}, {"unsplit", sim.Probe, whole}} {
+		job, err := p.solvePilotsBy(ctx, side.task, prefix+side.label, c.site(*side.site), &scenario.Peaks, floods)
 		if err != nil {
 			return nil, err
 		}
@@ -59,14 +53,4 @@ func (p planner) solveSplit(ctx context.Context, cells *laidCells, index int, c 
 func withPlots(site sim.Site, more []sim.Plot) *sim.Site {
 	site.Plots = slices.Concat(site.Plots, more)
 	return &site
-}
-
-// towardQuarters moves each plot's spot to the quarter that it has in the halved site.
-func towardQuarters(whole sim.Site, halved *sim.Site) *sim.Site {
-	whole.Plots = slices.Clone(whole.Plots)
-	sides := [2]float64{-0.25, 0.25}
-	for i, plot := range halved.Plots {
-		whole.Plots[i].East, whole.Plots[i].South = sides[plot.Cell%2], sides[plot.Cell/halved.River.Terrain.Columns%2]
-	}
-	return &whole
 }

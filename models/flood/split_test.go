@@ -133,7 +133,7 @@ func TestAFloodGoesOnAfterASurveyWithNoStep(t *testing.T) {
 	t.Parallel()
 	s := load(t, brook.Leveed(), nil)
 	for rung := range s.Ladder.Rungs {
-		if _, tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Scenarios[0].Site.Draws.Likeliest(s.Ladder.Size(rung))); total(tiles) == 0 {
+		if tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Scenarios[0].Site.Draws.Likeliest(s.Ladder.Size(rung))).Tiles(); total(tiles) == 0 {
 			t.Errorf("flood %d has no water", rung)
 		}
 	}

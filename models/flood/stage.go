@@ -22,7 +22,7 @@ func start[T any](group *errgroup.Group, work func() (T, error)) stage[T] {
 // known returns a stage that has nothing to do.
 func known[T any](value T) stage[T] { return func() (T, error) { return value, nil } }
 
-// value is for a stage whose group has ended without an error.
+// value is for a stage that is known not to fail, as when its group has ended well.
 func (s stage[T]) value() T {
 	value, _ := s()
 	return value

@@ -71,8 +71,11 @@ func (t *Tracker) ExpectDraft() {
 
 // Run implements Runner.
 func (t *Tracker) Run(ctx context.Context, job *Job) error {
-	if job.ofBaseline {
+	if job.ofBaseline && job.floods == nil {
 		job.interim = func(outputs reduce.Outputs, shards uint64) { t.read(job, outputs, shards) }
+	}
+	if job.firstYears != nil {
+		job.interimFiles = func(read func(uint64) ([]byte, error)) { t.readFiles(job, read) }
 	}
 	if err := t.Runner.Run(ctx, job); err != nil {
 		return err
@@ -90,14 +93,32 @@ func (t *Tracker) Run(ctx context.Context, job *Job) error {
 func (t *Tracker) read(job *Job, outputs reduce.Outputs, shards uint64) {
 	file, terms, brief := *job.File, *job.File.Contract, *t.study
 	file.Contract, terms.Shards = &terms, shards
-	part := &Job{File: &file, floods: job.floods}
+	part := &Job{File: &file, rungs: job.rungs, floods: job.floods}
 	part.Result.Outputs, part.tabled = outputs, min(job.tabled, part.years())
 	all := append(slices.Clone(job.follows), part)
 	if brief.Years = all.years(); brief.Years < fewestYears || part.CheckRows() != nil {
 		return
 	}
-	found := readYears(&brief, all)
+	t.take(&brief, readYears(&brief, all), job.follows.years()+job.years())
+}
 
+// readFiles does the same for the first files of the baseline's floods.
+func (t *Tracker) readFiles(job *Job, read func(shard uint64) ([]byte, error)) {
+	first := job.firstYears
+	years, brief := first.goOn(job.File.Contract.Shards, read), *t.study
+	if years == nil || len(years.years) < fewestYears {
+		return
+	}
+	if brief.Years = uint64(len(years.years)); !brief.Scenarios[0].Site.Draws.Any() {
+		years.stratify()
+	}
+	value := func(year int) float64 { return years.years[year].value }
+	found := Scenario{AverageAnnualLoss: years.mean(value), StandardError: years.standardError(value), FloodsSolved: uint64(len(years.floods))}
+	t.take(&brief, found, first.follows.years()+job.years())
+}
+
+// take notes what a study's first years give, while so many are being run.
+func (t *Tracker) take(brief *study.Study, found Scenario, running uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if brief.Years < t.found.Years {
@@ -106,8 +127,8 @@ func (t *Tracker) read(job *Job, outputs reduce.Outputs, shards uint64) {
 	t.found = Outlook{Years: brief.Years, Loss: found.AverageAnnualLoss, Margin: z95 * found.StandardError}
 	t.floodsPerYear = float64(found.FloodsSolved) / float64(brief.Years)
 	if brief.Precision != 0 && found.AverageAnnualLoss > 0 {
-		needed := (&rounds{study: &brief}).needed(PreciseFigure{Value: t.found.Loss, Margin: t.found.Margin})
-		t.likelyYears = max(needed, float64(job.follows.years()+job.years()))
+		needed := (&rounds{study: brief}).needed(PreciseFigure{Value: t.found.Loss, Margin: t.found.Margin})
+		t.likelyYears = max(needed, float64(running))
 	}
 }
 
@@ -129,17 +150,17 @@ func (t *Tracker) Note(job *Job, done uint64) {
 // shardWork returns that of one of a job's shards: in floods, or in fast mode's years.
 func (t *Tracker) shardWork(job *Job) float64 {
 	switch job.File.Contract.Args[0] {
-	case sim.Record:
+	case sim.Record, sim.Price:
 		return 0
 	case sim.Split:
 		return splitCost
-	case sim.Unsplit:
-		if !strings.HasSuffix(job.Label, "unsplit") { // the host has split its cells
+	case sim.Probe:
+		if strings.HasSuffix(job.Label, "split") && !strings.HasSuffix(job.Label, "unsplit") { // the host has split its cells
 			return splitCost
 		}
 	case sim.Fast:
 		return float64(job.number(1))
-	case sim.Full:
+	case sim.Solve:
 		return float64(job.number(1)) * costOfYear(t.floodsPerYear)
 	}
 	return 1
@@ -155,9 +176,9 @@ func (t *Tracker) Outlook() Outlook {
 	fixed, others, years, yearsBegun := t.fixedFloods, 0.0, float64(t.likelyYears*float64(len(t.study.Scenarios))), false
 	for job, done := range t.done {
 		switch job.File.Contract.Args[0] {
-		case sim.Flows, sim.Maps, sim.Split, sim.Unsplit:
+		case sim.Flows, sim.Maps, sim.Split, sim.Probe:
 			fixed -= float64(float64(done) * t.shardWork(job))
-		case sim.Fast, sim.Full:
+		case sim.Fast, sim.Solve:
 			years, yearsBegun = years-float64(done*job.number(1)), true
 		default:
 			others += float64(float64(job.File.Contract.Shards-done) * t.shardWork(job))

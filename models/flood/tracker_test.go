@@ -29,6 +29,15 @@ func TestTheLossSoFarComesEarlyAndEndsAsTheStudys(t *testing.T) {
 					seen = append(seen, tracker.Outlook())
 				}
 			}
+			if look := job.interimFiles; look != nil {
+				job.interimFiles = func(read func(uint64) ([]byte, error)) {
+					look(func(shard uint64) ([]byte, error) {
+						file, err := read(0)
+						return file[:len(file)-int(shard)], err // as if a machine had cut the second short
+					})
+					seen = append(seen, tracker.Outlook())
+				}
+			}
 			return Local{}.Run(ctx, job)
 		})
 		results, err := Run(t.Context(), s, t.TempDir(), tracker)

@@ -27,7 +27,7 @@ func (p planner) tryYears(ctx context.Context, b basis) (tried []*Job, refusal e
 	brief := *p.study
 	for _, years := range trialYears {
 		brief.Years, brief.YearsPerShard = years, 1
-		done, err := p.with(&brief).goOn(ctx, basis{scenario: b.scenario}, fmt.Sprint("-trial", years), simulation{Begun: tried}) // with no references, they count no depths
+		done, err := p.with(&brief).goOn(ctx, basis{scenario: b.scenario, water: b.water}, fmt.Sprint("-trial", years), simulation{Begun: tried}) // with no references, they count no depths
 		if err != nil {
 			return nil, err
 		}

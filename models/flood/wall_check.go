@@ -195,8 +195,8 @@ type lossPair [2][]float64
 func (c wallChecker) price(jobs []*Job) []lossPair {
 	losses := make([]lossPair, jobs[0].File.Contract.Shards)
 	for side, job := range jobs {
-		for row := range losses {
-			losses[row][side] = lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], c.priced[side])
+		for row, flood := range job.pilots() {
+			losses[row][side] = lossesAt(flood.depths[1:], c.priced[side])
 		}
 	}
 	return losses

@@ -80,7 +80,7 @@ func (c wallChecker) findTopping(ctx context.Context, label string, side int, si
 		if err != nil {
 			return 0, nil, err
 		}
-		losses, loss := lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(0)[1:], c.priced[side]), 0.0
+		losses, loss := lossesAt(job.pilots()[0].depths[1:], c.priced[side]), 0.0
 		for _, building := range t.buildings {
 			loss += losses[building]
 		}

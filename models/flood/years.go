@@ -8,10 +8,33 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // yearsJobs have a scenario's years between them, in order. There are several only if a precision went on in full mode.
 type yearsJobs []*Job
+
+// solver returns the job that solved the floods of one in full mode.
+func (j *Job) solver() *Job { return cmp.Or(j.floods, j) }
+
+// output returns one of a years job's own, or of its solver's.
+func (j *Job) output(name string) reduce.Table {
+	if table, isOwn := j.Result.Outputs[name]; isOwn {
+		return table
+	}
+	return j.solver().Result.Outputs[name]
+}
+
+// withFloods returns the jobs, each after any whose floods it prices.
+func (jobs yearsJobs) withFloods() (all []*Job) {
+	for _, job := range jobs {
+		if job.floods != nil {
+			all = append(all, job.floods)
+		}
+		all = append(all, job)
+	}
+	return all
+}
 
 func (jobs yearsJobs) years() (years uint64) {
 	for _, job := range jobs {
@@ -27,9 +50,9 @@ func (jobs yearsJobs) weight() float64 {
 
 // sums returns an output that is a sum, over all the jobs.
 func (jobs yearsJobs) sums(output string) []float64 {
-	sums := jobs[0].Result.Outputs[output].Floats(0)
+	sums := jobs[0].output(output).Floats(0)
 	for _, job := range jobs[1:] {
-		for i, value := range job.Result.Outputs[output].Floats(0) {
+		for i, value := range job.output(output).Floats(0) {
 			sums[i] += value
 		}
 	}
@@ -39,7 +62,7 @@ func (jobs yearsJobs) sums(output string) []float64 {
 // rows returns those of an output, from one job after another.
 func (jobs yearsJobs) rows(output string) (rows [][]float64) {
 	for _, job := range jobs {
-		table := job.Result.Outputs[output]
+		table := job.output(output)
 		for row := range table.Rows() {
 			rows = append(rows, table.Floats(row))
 		}

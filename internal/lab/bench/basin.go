@@ -88,7 +88,8 @@ type studyRun struct {
 	began, submitted, nearlyDone, sealed, ended time.Time
 }
 
-const yearsLabel = study.Baseline + "-years"
+// yearsLabel is that of the job which solves the years. Pricing them counts among the seconds after.
+const yearsLabel = study.Baseline + "-floods"
 
 func (s *studyRun) Run(ctx context.Context, job *flood.Job) error {
 	if job.Label == yearsLabel {
@@ -147,7 +148,7 @@ func (r *Rig) verifyStudy(ctx context.Context, s *studyRun, percent float64) (ch
 	if err != nil {
 		return "", err
 	}
-	_, err = proof.Export(ctx, file, s.path(), s.resultsDir(), r.Analyst.Export)
+	_, err = proof.Export(ctx, file, s.path(), s.resultsDir(), r.Analyst.Export, proof.WaterFrom(r.Analyst))
 	if err = errors.Join(err, file.Close()); err != nil || r.setup.ReplayLater {
 		return "NOT VERIFIED YET", err
 	}

@@ -257,15 +257,15 @@ func (t *Terrain) Middle(cell int) Spot {
 
 // Surface is the water in one cell.
 type Surface struct {
-	level       float64
-	east, south float64 // what it rises by in a cell's length
+	Level       float64
+	East, South float64 // what it rises by in a cell's length
 }
 
 // Surface returns the water in a cell, given every cell's depth. With a Subgrid it slopes toward
 // the neighbours that it is one body with, and by the gentler if there are two.
 func (t *Terrain) Surface(cell int, depth func(cell int) float64) Surface {
 	here := depth(cell)
-	s := Surface{level: t.Bed[cell] + here}
+	s := Surface{Level: t.Bed[cell] + here}
 	if t.Subgrid.Size == 0 || here <= 0 {
 		return s
 	}
@@ -274,8 +274,8 @@ func (t *Terrain) Surface(cell int, depth func(cell int) float64) Surface {
 	rises[eastward], rises[southward] = room[eastward][:0], room[southward][:0]
 	t.Neighbours(cell, func(near int) {
 		sill, crest := t.sill(cell, near)
-		if level := t.Bed[near] + depth(near); !crest && level > sill && s.level > sill {
-			rise, axis := level-s.level, eastward
+		if level := t.Bed[near] + depth(near); !crest && level > sill && s.Level > sill {
+			rise, axis := level-s.Level, eastward
 			if near < cell {
 				rise = -rise
 			}
@@ -285,7 +285,7 @@ func (t *Terrain) Surface(cell int, depth func(cell int) float64) Surface {
 			rises[axis] = append(rises[axis], rise)
 		}
 	})
-	s.east, s.south = gentlest(rises[eastward]), gentlest(rises[southward])
+	s.East, s.South = gentlest(rises[eastward]), gentlest(rises[southward])
 	return s
 }
 
@@ -299,7 +299,7 @@ func gentlest(rises []float64) float64 {
 
 // Over returns the depth at a spot of the cell.
 func (s Surface) Over(spot *Spot) float64 {
-	level := s.level + float64(s.east*spot.East) + float64(s.south*spot.South)
+	level := s.Level + float64(s.East*spot.East) + float64(s.South*spot.South)
 	if level <= spot.Floor {
 		return 0
 	}

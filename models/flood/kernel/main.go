@@ -18,13 +18,9 @@ func main() {
 	case len(args) == 2 && args[0] == sim.Flows:
 		solveRung(number(args[1]))
 	case len(args) == 1 && args[0] == sim.Probe:
-		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
+		writePilot(sim.SolvePilot(*read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput), ownPilot()))
 	case len(args) == 1 && args[0] == sim.Split:
 		solveSplit()
-	case len(args) == 1 && args[0] == sim.Unsplit:
-		flood := solvePilot()
-		kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
-		kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 	case len(args) == 1 && args[0] == sim.Observed:
 		solveObserved()
 	case len(args) == 3 && args[0] == sim.Beyond:
@@ -37,15 +33,28 @@ func main() {
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
 		fastYears(number(args[1]))
+	case len(args) == 4 && args[0] == sim.Solve:
+		solveYears(number(args[1]), int(number(args[2])), number(args[3]))
+	case len(args) == 5 && args[0] == sim.Price:
+		priceYears(int(number(args[2])), number(args[4]))
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, beyond GAUGE FIRST, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, beyond GAUGE FIRST, grid, maps MODE FIRST, record, fast YEARS, solve YEARS COUNTERS FIRST, price YEARS REACHES FIRST FILES, full YEARS COUNTERS FIRST")
 	}
 }
 
-func solvePilot() sim.Flood {
-	return sim.SolvePilot(*read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput), (*read[sim.Pilots](sim.PilotsInput))[kernel.Shard()])
+func ownPilot() sim.Pilot { return (*read[sim.Pilots](sim.PilotsInput))[kernel.Shard()] }
+
+func writePilot(flood sim.Flood) {
+	kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
+	kernel.WriteFile(sim.WaterOutput, flood.Keep(false))
+}
+
+func siteWithPlots() *sim.Site {
+	site := read[sim.Site](sim.SiteInput)
+	site.Plots = *read[sim.Plots](sim.PlotsInput)
+	return site
 }
 
 func solveRung(first uint64) {
@@ -53,28 +62,24 @@ func solveRung(first uint64) {
 	flood := read[sim.Site](sim.SiteInput).Solve(ladder.Size(int(first + kernel.Shard())))
 	writeRung(flood, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
 	kernel.WriteI64(sim.WetOutput, flood.Extent()...)
-	kernel.WriteI64(sim.FilmOutput, flood.Films()...)
-	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
+	kernel.WriteFile(sim.WaterOutput, flood.Keep(true))
 }
 
 // writeRung writes what a study checks a flood by.
 func writeRung(flood sim.Flood, chance float64) {
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
-	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteF64(sim.ChanceOutput, chance)
 	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 	kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 }
 
 func solveSplit() {
-	site, reference := read[sim.Site](sim.SiteInput), (*read[sim.Pilots](sim.PilotsInput))[kernel.Shard()].Reference
-	depths, tiles := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
-	kernel.WriteF64(sim.DepthsOutput, depths...)
-	kernel.WriteF64(sim.TilesOutput, tiles...)
+	site := read[sim.Site](sim.SiteInput)
+	writePilot(sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(ownPilot().Reference)))
 }
 
 func solveObserved() {
-	flood := read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput))
+	flood := siteWithPlots().SolveEvent(*read[sim.Event](sim.EventInput))
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteF64(sim.NearestOutput, flood.NearestLevels()...)
 }
@@ -83,7 +88,7 @@ func solveBeyond(gauge int, first uint64) {
 	site, row := read[sim.Site](sim.SiteInput), int(first+kernel.Shard())
 	peak := read[sim.Ladder](sim.LadderInput).Size(row / sim.FloodsPerPeak(len(site.Draws.Reaches)))
 	flood, share := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveWithPeak(gauge, peak, row)
-	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+	kernel.WriteFile(sim.WaterOutput, flood.Keep(false))
 	kernel.WriteF64(sim.ChanceOutput, share)
 }
 
@@ -103,6 +108,7 @@ func solveReference(mode string, first uint64) {
 	flood := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference)
 	kernel.WriteI64(sim.MapOutput, flood.Map()...)
 	writeRung(flood, 1/reference.Period)
+	kernel.WriteFile(sim.WaterOutput, flood.Keep(false))
 }
 
 func doubtRecord() {
@@ -145,28 +151,6 @@ func fastYears(count uint64) {
 		chances = water.Chances(peaks)
 	}
 	kernel.WriteF64(sim.ChanceOutput, chances...)
-}
-
-func fullYears(count uint64, countersPerWord int, first uint64) {
-	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
-	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
-	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
-	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, countersPerWord)
-	years.Simulate(first+kernel.Shard()*count, count)
-	kernel.WriteI64(sim.BuildingLossOutput, years.BuildingLoss...)
-	kernel.WriteF64(sim.SquaresOutput, years.Squares)
-	kernel.WriteF64(sim.WorstYearsOutput, years.WorstYears...)
-	kernel.WriteF64(sim.WeightedYearsOutput, years.YearRows...)
-	kernel.WriteF64(sim.WeightedFloodsOutput, years.FloodRows...)
-	kernel.WriteI64(sim.WeightOutput, years.Weight)
-	kernel.WriteI64(sim.BuildingWeightOutput, years.BuildingWeight...)
-	kernel.WriteI64(sim.ReachWeightOutput, years.ReachWeight...)
-	kernel.WriteI64(sim.DepthWeightOutput, years.DepthWeight.Words...)
-	kernel.WriteI64(sim.SampleWeightOutput, years.SampleWeight.Words...)
-	kernel.WriteI64(sim.ReachLossOutput, years.ReachLoss...)
-	kernel.WriteI64(sim.FloodsOutput, years.Floods)
-	kernel.WriteF64(sim.UnrestOutput, years.Unrest.Row()...)
-	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
 }
 
 func writeTally(tally *sim.Tally) {

@@ -40,7 +40,7 @@ type Exported struct {
 
 // Export writes the export of the study at studyPath, whose run on a pool left its results in resultsDir.
 // It rebuilds every link first, by the method of the release that ran it, so what it writes will verify.
-func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch) (Exported, error) {
+func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch, fetchWater FetchWater) (Exported, error) {
 	saved, savedText, err := readResults(resultsDir)
 	if err != nil {
 		return Exported{}, err
@@ -75,7 +75,11 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	if err != nil {
 		return Exported{}, err
 	}
+	jobs.fetchWater = fetchWater
 	results, err := jobs.rebuild(ctx, loaded)
+	if failure, ok := errors.AsType[*unfetched](err); ok {
+		return Exported{}, failure.error
+	}
 	if err == nil {
 		err = compareFigures(report.ResultsFile, report.Files(results)[report.ResultsFile], bytes.NewReader(savedText))
 	}
@@ -185,6 +189,9 @@ func pack(w io.Writer, results *flood.Results, jobs *sealedJobs) (err error) {
 	}
 	for _, job := range results.Jobs() {
 		if err := p.addFile(jobPart(job.Label), jobs.path(job.Label), io.Discard); err != nil {
+			return err
+		}
+		if err := p.addWater(job.Label, jobs); err != nil {
 			return err
 		}
 	}

@@ -134,7 +134,7 @@ func exportAgain(t *testing.T, w io.Writer, site brook.Site, parts exporttest.En
 		at := slices.IndexFunc(results.Jobs(), func(job flood.JobRecord) bool { return job.ID == id })
 		_, err := w.Write(parts.Get(jobPart(results.Jobs()[at].Label)))
 		return err
-	})
+	}, nil)
 }
 
 func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {

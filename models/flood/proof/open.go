@@ -129,6 +129,9 @@ func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest)
 			if err := a.unpack(name, s.jobs.path(label), io.Discard); err != nil {
 				return &LinkError{"job " + label, err}
 			}
+			if err := a.unpackWater(label, s.jobs); err != nil {
+				return &LinkError{"floods of job " + label, err}
+			}
 			labels = append(labels, label)
 		}
 	}

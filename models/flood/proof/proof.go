@@ -46,6 +46,8 @@ func broken(link, format string, args ...any) error {
 type sealedJobs struct {
 	dir    string // holds LABEL.zip for each
 	pinned bundle.PublicKey
+	// fetchWater is nil if the folder has the floods too.
+	fetchWater FetchWater
 
 	mu     sync.Mutex
 	opened map[string]*bundle.Export
@@ -119,9 +121,9 @@ func (s *sealedJobs) checkOneKey(jobs []flood.JobRecord) error {
 }
 
 // Run implements flood.Runner.
-func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
-	err := s.find(job)
-	if err != nil {
+func (s *sealedJobs) Run(ctx context.Context, job *flood.Job) error {
+	err := s.find(ctx, job)
+	if err != nil && !errors.Is(err, context.Canceled) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.failed[job.Label] = err
@@ -130,7 +132,7 @@ func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
 }
 
 // find gives a job its sealed result.
-func (s *sealedJobs) find(job *flood.Job) error {
+func (s *sealedJobs) find(ctx context.Context, job *flood.Job) error {
 	export, err := s.open(job.Label)
 	if err != nil {
 		return err
@@ -141,6 +143,12 @@ func (s *sealedJobs) find(job *flood.Job) error {
 	job.File.Contract = export.Contract // which differs at most in its kernel
 	job.Result = client.Computed(export.Seal.Name, export.Contract, export.Root)
 	job.Result.ID = export.Seal.Job
+	if err := s.saveWater(ctx, job); err != nil {
+		return err
+	}
+	if err := s.findWater(job); err != nil {
+		return err
+	}
 	if err := job.CheckRows(); err != nil {
 		return broken("outputs of job "+job.Label, "%v", err)
 	}
@@ -170,7 +178,9 @@ func compare(job *flood.Job, export *bundle.Export) error {
 
 func originOf(input string) string {
 	if origin, ok := map[string]string{
-		"site":      "the study file, the terrain and the buildings' places",
+		"site":      "the study file and the terrain",
+		"plots":     "the terrain and the buildings' places",
+		"floods":    "the years' solved floods",
 		"buildings": "the tables of buildings, curves and occupancy",
 		"depths":    "the floods' outputs, or the flood maps,",
 		"ladder":    "the study's flows and the floods before it",

@@ -17,7 +17,9 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood"
@@ -32,7 +34,8 @@ import (
 // notary stands in for a pool: it computes each job here, and signs it under its label.
 type notary struct {
 	t         *testing.T
-	jobs      sync.Map // of exporttest.Job
+	jobs      sync.Map // of exporttest.Job, by label and by the hash of its contract
+	water     sync.Map // of the folder of its files, by label
 	liesAbout string   // a job whose shards it runs with another seed
 }
 
@@ -47,15 +50,49 @@ func (n *notary) Run(ctx context.Context, job *flood.Job) error {
 		return err
 	}
 	defer runner.Close()
+	runner.Keep = compute.KeepIn(job.KeptIn())
 	values, root, err := runner.Kept(ctx)
 	if err != nil {
 		return err
 	}
-	inputs, err := f.Inputs()
-	n.jobs.Store(job.Label, exporttest.Job{Contract: f.Contract, Submitted: f.Submitted, Admitted: f.Admitted, Inputs: inputs, Values: values})
+	sealed := exporttest.Job{Contract: f.Contract, Submitted: f.Submitted, Admitted: f.Admitted, Inputs: map[string][]byte{}, Values: values}
+	for i, input := range f.Contract.Inputs {
+		if input.Kind != contract.Kept {
+			sealed.Inputs[input.Name], err = os.ReadFile(f.InputPaths[input.Name])
+		} else {
+			source, _ := n.jobs.Load(input.Source.Contract)
+			files := exporttest.Kept{By: source.(exporttest.Job)}
+			files.Digests, err = f.Local.Set().Digests(ctx, i, 0, input.Source.Shards)
+			sealed.Kept = map[string]exporttest.Kept{input.Name: files}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	n.jobs.Store(job.Label, sealed)
+	n.jobs.Store(f.Contract.Hash(), sealed)
+	n.jobs.Store(idOf(job.Label), sealed)
+	n.water.Store(job.Label, inputs.KeptFolder(filepath.Join(job.KeptIn(), sim.WaterOutput)))
 	job.Result = client.Computed(f.Name, f.Contract, root)
-	job.Result.ID = job.Label
-	return err
+	job.Result.ID = idOf(job.Label)
+	return job.ReadKept(ctx)
+}
+
+// idOf returns a label as it is, unless a later job file has to name that job.
+func idOf(label string) string {
+	if strings.Contains(label, "floods") {
+		return contract.HashOf([]byte(label)).String()[:16]
+	}
+	return label
+}
+
+func (n *notary) fetchWater(_ context.Context, job client.Job) (files [][]byte, err error) {
+	folder, _ := n.water.Load(job.ID)
+	files = make([][]byte, job.Shards)
+	for shard := uint64(0); shard < job.Shards && err == nil; shard++ {
+		files[shard], err = os.ReadFile(folder.(inputs.KeptFolder).Path(shard))
+	}
+	return files, err
 }
 
 func (n *notary) job(label string) exporttest.Job {
@@ -65,7 +102,7 @@ func (n *notary) job(label string) exporttest.Job {
 
 func (n *notary) sign(label string, job exporttest.Job, key ed25519.PrivateKey) []byte {
 	seal, source := job.Seal(n.t), job.Source(n.t, key)
-	seal.Job = label
+	seal.Job = idOf(label)
 	source.Signed = bundle.Sign(key, seal)
 	var file bytes.Buffer
 	if err := bundle.Write(&file, source); err != nil {
@@ -112,7 +149,7 @@ func (s sealed) run(years int64) {
 
 func (s sealed) export() ([]byte, error) {
 	var file bytes.Buffer
-	_, err := Export(s.t.Context(), &file, s.path, s.results, s.fetch)
+	_, err := Export(s.t.Context(), &file, s.path, s.results, s.fetch, s.fetchWater)
 	return file.Bytes(), err
 }
 
@@ -178,6 +215,9 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 			link = "raw file " + name
 		} else if name, ok := strings.CutPrefix(part.Name, jobsFolder); ok {
 			link = "job " + strings.TrimSuffix(name, ".zip")
+			if label, isWater := strings.CutSuffix(name, ".water"); isWater {
+				link = "floods of job " + label
+			}
 		} else if part.Name == manifestPart {
 			continue
 		}
@@ -217,6 +257,8 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 		"job baseline-years":                    resigned(nil, func(*exporttest.Job) {}),
 		"job baseline-y":                        resigned(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32)), func(*exporttest.Job) {}),
 		"job baseline-extra":                    parts.Without(jobPart("baseline-extra")),
+		"floods of job baseline-extra":          parts.Without(waterOf(jobPart("baseline-extra"))),
+		"floods of job baseline-years":          parts.With(waterOf(jobPart(years)), parts.Get(waterOf(jobPart("baseline-extra")))),
 		"job spare":                             parts.With(jobPart("spare"), parts.Get(jobPart(years))),
 		"figures in results.json":               parts.Without(report.ResultsFile),
 		`"summary.html"`:                        parts.With("summary.html", []byte("No risk")),
@@ -286,7 +328,7 @@ func TestAStudyAcrossNewKeysVerifiesIfEachIsVouchedFor(t *testing.T) {
 		}
 		_, err := w.Write(s.sign(label, s.job(label), newKey))
 		return err
-	})
+	}, s.fetchWater)
 	if err != nil || !exported.ManyKeys {
 		t.Fatalf("%+v, %v", exported, err)
 	}
@@ -339,7 +381,7 @@ func TestARawFileThatChangesDuringAnExportIsNamed(t *testing.T) {
 	t.Parallel()
 	s := seal(t, brook.Mapped("depth"), 0)
 	w := &editor{edit: func() { _ = os.WriteFile(filepath.Join(filepath.Dir(s.path), "buildings.csv"), []byte("id\n"), 0o644) }}
-	if _, err := Export(t.Context(), w, s.path, s.results, s.fetch); err == nil || !strings.Contains(err.Error(), "buildings.csv changed while") {
+	if _, err := Export(t.Context(), w, s.path, s.results, s.fetch, s.fetchWater); err == nil || !strings.Contains(err.Error(), "buildings.csv changed while") {
 		t.Error(err)
 	}
 }

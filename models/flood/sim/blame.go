@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,44 +13,53 @@ const leastRaised = 0.01
 
 // blame shares what a failure adds to each building's loss among the reaches whose water came to it, by the most that flowed
 // through each. If none did, as where breaches lower the river, all that failed share it.
-func (s *Solved) blame(held, failed outcome, added []int64) {
-	site, culprits := s.hazard.site, make([]uint64, len(added))
-	var all uint64
+func (p *Priced) blame(breaches []keptBreach, buildings []int, added []int64) {
+	owed := map[uint64]int64{}
+	for i, cents := range added {
+		if cents == 0 {
+			continue
+		}
+		var culprits uint64
+		for b := range breaches {
+			if place, _ := breaches[b].flooded.find(p.plots[buildings[i]].Cell); place >= 0 {
+				culprits |= 1 << b
+			}
+		}
+		owed[cmp.Or(culprits, math.MaxUint64)] += cents
+	}
+	for culprits, cents := range owed { // sums of integers, which no order changes
+		p.share(cents, breaches, culprits)
+	}
+}
+
+// share divides some cents among the breaches that have a bit, by their greatest flows.
+func (p *Priced) share(cents int64, breaches []keptBreach, culprits uint64) {
+	flow := 0.0
+	for b, breach := range breaches {
+		flow += breach.peak * float64(culprits>>b&1)
+	}
+	for b, breach := range breaches {
+		if culprits>>b&1 != 0 {
+			p.ReachLoss[breach.reach] += int64(math.Round(float64(cents) * breach.peak / flow))
+		}
+	}
+}
+
+// breachesOf returns those of a failure that passed any water.
+func breachesOf(r *hydro.River, held, failed outcome) (kept []keptBreach) {
 	for reach, breach := range failed.breaches {
 		if breach.Peak == 0 {
 			continue
 		}
-		all |= 1 << reach
-		flooded := floodedThrough(&site.River, held, failed, reach)
-		for building := range culprits {
-			if flooded[site.Plots[building].Cell] {
-				culprits[building] |= 1 << reach
+		var cells cellSet
+		for cell, flooded := range floodedThrough(r, held, failed, reach) {
+			if flooded {
+				cells.add(cell, cell+1, false)
 			}
 		}
+		kept = append(kept, keptBreach{reach, breach.Peak, cells})
 	}
-	owed := map[uint64]int64{}
-	for building, cents := range added {
-		if culprits[building] == 0 {
-			culprits[building] = all
-		}
-		owed[culprits[building]] += cents
-	}
-	for reaches, cents := range owed { // sums of integers, which no order changes
-		s.share(cents, failed.breaches, reaches)
-	}
-}
-
-// share divides some cents among the reaches that have a bit, by their greatest flows.
-func (s *Solved) share(cents int64, breaches []hydro.Failure, reaches uint64) {
-	flow := 0.0
-	for reach, breach := range breaches {
-		flow += breach.Peak * float64(reaches>>reach&1)
-	}
-	for reach, breach := range breaches {
-		if reaches>>reach&1 != 0 {
-			s.ReachLoss[reach] += int64(math.Round(float64(cents) * breach.Peak / flow))
-		}
-	}
+	return kept
 }
 
 // floodedThrough reports which cells a reach's water came to: those that stand deeper than if all had held,

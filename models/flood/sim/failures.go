@@ -11,11 +11,9 @@ import (
 // An outcome is what a year keeps of a flood. A shard has no memory for two whole ones.
 type outcome struct {
 	hydro.Balance
-	size     float64
+	Kept
 	breaches []hydro.Failure
-	depths   []float64 // at the buildings
-	later    []float64 // the same, had the flood gone on
-	codes    []Code    // of the cells
+	codes    []Code // of the cells
 }
 
 func outcomeOf(f Flood) outcome {
@@ -23,8 +21,8 @@ func outcomeOf(f Flood) outcome {
 	for cell := range f.Wet {
 		codes[cell] = f.code(cell)
 	}
-	o := outcome{Balance: f.Balance, size: f.Size, breaches: slices.Clone(f.Breaches), depths: f.Depths()[1:], codes: codes}
-	o.later = f.LaterDepths()
+	o := outcome{Balance: f.Balance, breaches: slices.Clone(f.Breaches), codes: codes}
+	o.Kept = f.kept(true)
 	return o
 }
 

@@ -55,7 +55,7 @@ func (f Flood) Flooded(cell int) float64 {
 // Solve floods the site with the likeliest flood of a size.
 func (s *Site) Solve(size float64) Flood { return s.SolveEvent(s.Draws.Likeliest(size)) }
 
-// Depths returns a row of DepthsOutput.
+// Depths returns the flood's size, and then the water above the ground of each of the site's plots.
 func (f Flood) Depths() []float64 {
 	row := make([]float64, 1+len(f.site.Plots))
 	row[0] = f.Size
@@ -78,23 +78,6 @@ func (f Flood) NearestLevels() (levels []float64) {
 		levels = append(levels, f.site.River.Terrain.NearestLevel(plot.Cell, f.Flooded))
 	}
 	return levels
-}
-
-// Films returns a row of FilmOutput.
-func (f Flood) Films() []int64 {
-	words := make([]int64, BitWords(len(f.site.Plots)))
-	for i, plot := range f.site.Plots {
-		if f.wetDepth(plot.Cell) > damage.WetDepth {
-			words[i/64] |= 1 << (i % 64)
-		}
-	}
-	return words
-}
-
-// LaterDepths runs the flood on until it has settled, and returns a row of LaterOutput. All else must be read first.
-func (f Flood) LaterDepths() []float64 {
-	f.RunOn()
-	return f.Depths()[1:]
 }
 
 // Extent returns a row of WetOutput.

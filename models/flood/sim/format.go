@@ -13,13 +13,13 @@ import (
 
 // An input is this header, then little-endian 8-byte words in the order that the
 // methods below visit them. A list is its length, then its items.
-const header = "flood/3\n"
+const header = "flood/4\n"
 
-var errFormat = errors.New("not an input in the format flood/3")
+var errFormat = errors.New("not an input in the format flood/4")
 
 // Input is what can be handed to the kernel.
 type Input interface {
-	Site | Pilots | Event | Ladder | Peaks | damage.Portfolio
+	Site | Plots | Kept | Pilots | Event | Ladder | Peaks | damage.Portfolio
 }
 
 // Encode returns an input's bytes.
@@ -31,15 +31,22 @@ func Encode[T Input](input *T) []byte {
 
 // Decode fills in an input from its bytes.
 func Decode[T Input](data []byte, input *T) error {
-	if len(data) < len(header) || string(data[:len(header)]) != header {
-		return errFormat
+	c, err := reader(data)
+	if err != nil {
+		return err
 	}
-	c := codec{data: data, reading: true, at: len(header)}
 	c.input(input)
 	if c.at != len(data) {
 		return errFormat
 	}
 	return nil
+}
+
+func reader(data []byte) (*codec, error) {
+	if len(data) < len(header) || string(data[:len(header)]) != header {
+		return nil, errFormat
+	}
+	return &codec{data: data, reading: true, at: len(header)}, nil
 }
 
 // codec reads or writes, so that each layout is spelt once.
@@ -112,10 +119,10 @@ func list[T any](c *codec, items *[]T, visit func(*T)) {
 	}
 }
 
-// array is list for a grid, which is read in place: a copy would double a shard's memory. Every
+// array is list for a grid or for plots, which is read in place: a copy would double a shard's memory. Every
 // processor that Tidepool runs on is little-endian. There must be a whole number of words.
-func array[T float32 | float64](c *codec, items *[]T) {
-	size := uint64(unsafe.Sizeof(T(0)))
+func array[T float32 | float64 | Plot](c *codec, items *[]T) {
+	size := uint64(unsafe.Sizeof(*new(T)))
 	count := c.word(uint64(len(*items)))
 	if !c.reading {
 		c.data = append(c.data, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*items))), count*size)...)
@@ -136,8 +143,11 @@ func (c *codec) input(input any) {
 		c.river(&v.River)
 		c.float(&v.Film)
 		c.bool(&v.Runoff)
-		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.floats(&p.Bed, &p.Floor, &p.East, &p.South, &p.Ground) })
 		c.draws(&v.Draws)
+	case *Plots:
+		array(c, (*[]Plot)(v))
+	case *Kept:
+		c.kept(v)
 	case *Event:
 		c.floats(&v.Size, &v.Companions[0], &v.Companions[1], &v.Roughness, &v.Length, &v.Shift, &v.Infiltration)
 		list(c, &v.Strengths, c.float)

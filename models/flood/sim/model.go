@@ -2,9 +2,10 @@
 // its inputs. Lengths are in metres and flows in cubic metres a second. A flood's
 // size is its peak flow or, on a coast, its peak sea level.
 //
-// A flows job solves one flood size in each shard. A years job simulates a run
-// of years in each: in fast mode it reads their water from a flows job's table,
-// and in full mode it solves each year. A scenario is the same job with other
+// No job that solves a study's floods knows its buildings: it keeps their water as files.
+// A flows job solves one flood size in each shard. A years job simulates a run of years in each. In fast mode it reads
+// their water from a table of those floods, and in full mode from the files of a job that has solved each year.
+// A scenario is the same job with other
 // inputs and the same seed. A maps job solves the [References].
 // A probe job solves [Pilots], and a split job floods on smaller cells. A record job says how far to
 // trust a gauge's record.
@@ -19,46 +20,48 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// The kernel's first argument. Fast and Full take the years in a shard as a second, and Full then the
-// counters in a word and the number of its first year. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
+// The kernel's first argument. Fast, Solve, Price and Full take the years in a shard as a second. Solve and Full then take the counters in a word and the
+// number of their first year. Price takes the number of reaches, of its first year, and of the files in a shard. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
-	Flows   = "flows"
-	Grid    = "grid"
-	Record  = "record"
-	Maps    = "maps"
-	Probe   = "probe"
-	Split   = "split"
-	Unsplit = "unsplit"
-	Fast    = "fast"
-	Full    = "full"
+	Flows  = "flows"
+	Grid   = "grid"
+	Record = "record"
+	Maps   = "maps"
+	Probe  = "probe"
+	Split  = "split"
+	Fast   = "fast"
+	Full   = "full" // is Solve and Price in one shard, and keeps no flood
+	Solve  = "solve"
+	Price  = "price"
 
 	Observed = "observed" // solves an Event for a row of DepthsOutput and of NearestOutput
-	Beyond   = "beyond"   // solves one flood of a peak of BeyondOutput, for a row of DepthsOutput and ChanceOutput
+	Beyond   = "beyond"   // solves one flood of a peak of BeyondOutput, for WaterOutput and ChanceOutput
 )
 
 // The kernel's inputs.
 const (
-	SiteInput       = "site"       // Site, for all but Record and Fast
+	SiteInput       = "site"       // Site, for all but Record, Fast and Price
 	LadderInput     = "ladder"     // Ladder, for Flows and Beyond
 	PilotsInput     = "pilots"     // Pilots, for Probe
 	EventInput      = "event"      // Event, for Grid
 	PeaksInput      = "peaks"      // Peaks, for all but Flows and Grid
-	BuildingsInput  = "buildings"  // damage.Portfolio, for Fast and Full
+	BuildingsInput  = "buildings"  // damage.Portfolio, for Fast, Price and Full
+	PlotsInput      = "plots"      // Plots, for Price, Full and Observed
+	FloodsInput     = "floods"     // for Price: the files of a Solve job
 	DepthsInput     = "depths"     // for Fast: see EncodeDepths
 	ShallowestInput = "shallowest" // for Fast, unless it has flood maps: see EncodeShallowest
-	MarksInput      = "marks"      // for Full: see Marks
+	MarksInput      = "marks"      // for Solve and Full: see Marks
 )
 
 // The kernel's outputs.
 const (
-	DepthsOutput  = "depths"  // Flows, Maps, Split and Probe: the flow, then the water above each building's ground
-	LaterOutput   = "later"   // Flows: that water again, once the flood has been run on until it settled
-	FilmOutput    = "film"    // Flows: a bit for each building at which Site.Film holds, lowest bit first
+	WaterOutput   = "water"   // a file. Flows, Maps, Split, Probe and Beyond: see Kept. Solve: see keptYear
+	DepthsOutput  = "depths"  // Observed: the flow, then the water above each point's ground
 	NearestOutput = "nearest" // Observed: the level of the water that is nearest to each point
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
-	TilesOutput   = "tiles"   // Flows, Maps and Split: the cubic metres in each tile of the grid, north row first
+	TilesOutput   = "tiles"   // Flows, Maps, Probe and Split: the cubic metres in each tile of the grid, north row first
 	ChanceOutput  = "chance"  // Flows and Maps: that of a year passing the flood's size. The first shard of Fast: see Interpolated.Chances
-	BalanceOutput = "balance" // Flows, Maps, Grid and Full: see ReadBalance
+	BalanceOutput = "balance" // Flows, Maps, Grid, Solve and Full: see ReadBalance
 	ReachedOutput = "reached" // Flows, Maps and Grid, if rain falls on a sub-grid: a bit for each cell that is wet without it
 	GridOutput    = "grid"    // Grid: each cell's Flooded depth, as two f32 in a word, the first lowest
 	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
@@ -92,6 +95,7 @@ const (
 	ReachLossOutput      = "reach_loss"      // the part of BuildingLossOutput that each reach's failures added
 	FloodsOutput         = "floods"          // how many were solved
 	UnrestOutput         = "unrest"          // see Unrest
+	LateOutput           = "late"            // see LateLosses
 )
 
 // TabledYears is how many years' losses are kept one by one: as many as a
@@ -101,7 +105,7 @@ const TabledYears = 8_000_000
 // Site is a river, and where its buildings stand.
 type Site struct {
 	River hydro.River
-	Plots []Plot // in the portfolio's order
+	Plots []Plot // in the portfolio's order. They are no part of its bytes, so that no flood depends on them.
 	// Film is a depth that is no flood. If it is the Runoff that rain puts on every cell, it holds only where nothing else brings water.
 	Film   float64
 	Runoff bool
@@ -110,6 +114,9 @@ type Site struct {
 
 // WetDepth returns the depth up to which a cell counts as dry, unless the Film does not hold there.
 func (s *Site) WetDepth() float64 { return max(s.Film, damage.WetDepth) }
+
+// Plots is those of a Site, as an input of their own.
+type Plots []Plot
 
 // Plot is the ground under a building.
 type Plot struct {

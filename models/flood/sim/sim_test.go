@@ -158,6 +158,8 @@ func roundTrip[T sim.Input](t *testing.T, input, got *T) {
 func TestInputsSurviveEncoding(t *testing.T) {
 	baseline := &load(t, brook.New()).Scenarios[0]
 	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1, Scale: 2, Shape: 3}, Record: []float64{4, 5}, Years: 3, Unit: 6, Levels: true}
+	roundTrip(t, (*sim.Plots)(&baseline.Site.Plots), new(sim.Plots))
+	baseline.Site.Plots = nil
 	roundTrip(t, &baseline.Site, new(sim.Site))
 	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
 	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Under: 1, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))

@@ -31,14 +31,27 @@ func Excess(b hydro.Balance) float64 {
 type Unrest struct {
 	// Wettest is of the years in which any peak is among the WettestYears, with their levees holding.
 	Wettest WeightedSum
-	// Losses is of all years, and Scatter the sum of the squares of what each adds by going on.
-	Losses  Losses
-	Scatter float64
 	// Breached is, for each reach, of the floods in which it fails.
 	Breached []WeightedSum
 	// Leaky counts the floods that lost or gained more than MostLost.
 	Leaky float64
 }
+
+// LateLosses is LateOutput, which does the same for their losses.
+type LateLosses struct {
+	// Losses is of all years, and Scatter the sum of the squares of what each adds by going on.
+	Losses
+	Scatter float64
+}
+
+// LateLength is that of LateOutput.
+const LateLength = 3
+
+// Row returns the output.
+func (l *LateLosses) Row() []float64 { return []float64{l.AtEnd, l.Later, l.Scatter} }
+
+// ReadLateLosses undoes Row.
+func ReadLateLosses(row []float64) LateLosses { return LateLosses{Losses{row[0], row[1]}, row[2]} }
 
 // Losses is what floods cost at their ends, and what they would if they went on until they had settled.
 // No rate of rising can stand in for that: a polder may fill for days before its water comes to a house.
@@ -88,10 +101,10 @@ func (u *Unrest) addFailure(failed failure, weight float64) {
 	u.countLeak(failed.Balance)
 }
 
-func (u *Unrest) addYear(year Losses, weight float64) {
+func (l *LateLosses) addYear(year Losses, weight float64) {
 	added := weight * (year.Later - year.AtEnd)
-	u.Losses.Add(year, weight)
-	u.Scatter += added * added
+	l.Add(year, weight)
+	l.Scatter += added * added
 }
 
 func (u *Unrest) countLeak(flood hydro.Balance) {
@@ -101,11 +114,11 @@ func (u *Unrest) countLeak(flood hydro.Balance) {
 }
 
 // UnrestLength returns that of UnrestOutput.
-func UnrestLength(reaches int) int { return 6 + 2*reaches }
+func UnrestLength(reaches int) int { return 3 + 2*reaches }
 
 // Row returns the output.
 func (u *Unrest) Row() []float64 {
-	row := []float64{u.Leaky, u.Losses.AtEnd, u.Losses.Later, u.Scatter}
+	row := []float64{u.Leaky}
 	for _, w := range append([]WeightedSum{u.Wettest}, u.Breached...) {
 		row = append(row, w.Sum, w.Weight)
 	}
@@ -115,8 +128,8 @@ func (u *Unrest) Row() []float64 {
 // ReadUnrest undoes Row.
 func ReadUnrest(row []float64) Unrest {
 	var sums []WeightedSum
-	for pair := range slices.Chunk(row[4:], 2) {
+	for pair := range slices.Chunk(row[1:], 2) {
 		sums = append(sums, WeightedSum{pair[0], pair[1]})
 	}
-	return Unrest{sums[0], Losses{row[1], row[2]}, row[3], sums[1:], row[0]}
+	return Unrest{sums[0], sums[1:], row[0]}
 }

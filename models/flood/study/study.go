@@ -232,6 +232,11 @@ func (l *loader) usualShard() uint64 {
 	return fullYearsPerShard
 }
 
+// FitsWeightedShard reports whether one shard can add up so many of full mode's years, for buildings that are worth some cents.
+func FitsWeightedShard(cents float64, years uint64) bool {
+	return cents*usualMostWeight*float64(years) <= maxShardCents
+}
+
 // fitsLimits sizes the shards, and refuses, in the study's own terms, what a job could not hold.
 func (l *loader) fitsLimits() error {
 	var cents float64
