@@ -28,8 +28,9 @@ type basis struct {
 // chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bugs/ladder-follows-one-peak.md.
 func (b basis) ladder() []*Job { return slices.Concat(b.Flows, b.likeliest) }
 
-// firstFloods are the stages that solve a scenario's floods before its years. The ladder is its flows, or in full mode its maps.
-type firstFloods struct{ ladder, maps, worst stage[[]*Job] }
+// firstFloods are the stages that solve a scenario's floods before its years.
+// In fast mode, even is the first of its flows jobs, and ladder all of them. In full mode both are its maps.
+type firstFloods struct{ even, ladder, maps, worst stage[[]*Job] }
 
 // floodKeys returns what decides each of those for a scenario. A job is read at one set of plots, so those count too.
 func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash) {
@@ -40,9 +41,9 @@ func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash)
 
 // startFloods returns those of each scenario.
 func (p planner) startFloods(ctx context.Context, group *errgroup.Group) (all []firstFloods) {
-	flows, likeliest, worst, none := shared[[]*Job]{}, shared[[]*Job]{}, shared[[]*Job]{}, known[[]*Job](nil)
+	even, extra, likeliest, worst, none := shared[[]*Job]{}, shared[[]*Job]{}, shared[[]*Job]{}, shared[[]*Job]{}, known[[]*Job](nil)
 	for i := range p.study.Scenarios {
-		scenario, own := &p.study.Scenarios[i], firstFloods{none, none, none}
+		scenario, own := &p.study.Scenarios[i], firstFloods{none, none, none, none}
 		if scenario.Maps != nil {
 			all = append(all, own)
 			continue
@@ -50,16 +51,12 @@ func (p planner) startFloods(ctx context.Context, group *errgroup.Group) (all []
 		flowsKey, likeliestKey, worstKey := floodKeys(scenario)
 		own.maps = start(group, likeliest.once(likeliestKey, func() ([]*Job, error) { return p.solveLikeliest(ctx, scenario) }))
 		if p.study.Mode == sim.Full {
-			own.ladder, own.worst = own.maps, start(group, worst.once(worstKey, func() ([]*Job, error) { return p.solveWorst(ctx, scenario) }))
+			own.even, own.ladder = own.maps, own.maps
+			own.worst = start(group, worst.once(worstKey, func() ([]*Job, error) { return p.solveWorst(ctx, scenario) }))
 		} else {
-			ofSite := flows.once(flowsKey, func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
-			own.ladder = start(group, func() ([]*Job, error) {
-				jobs, err := ofSite()
-				if err != nil {
-					return nil, err
-				}
-				return p.adaptFloods(ctx, scenario, jobs)
-			})
+			own.even = even.once(flowsKey, func() ([]*Job, error) { return p.solveEven(ctx, scenario) })
+			ofSite := start(group, extra.once(flowsKey, func() ([]*Job, error) { return p.solveExtra(ctx, scenario, own.even) }))
+			own.ladder = start(group, func() ([]*Job, error) { return p.completeLadder(ctx, scenario, own.even, ofSite) })
 		}
 		all = append(all, own)
 	}
@@ -67,14 +64,15 @@ func (p planner) startFloods(ctx context.Context, group *errgroup.Group) (all []
 }
 
 // startBases returns each scenario's. With trials, full mode may first try a few years.
-func (p planner) startBases(ctx context.Context, group *errgroup.Group, floods []firstFloods, calm stage[calmDays], trials bool) (bases []stage[basis]) {
+func (p planner) startBases(ctx context.Context, group *errgroup.Group, floods []firstFloods, calm stage[calmDays], evidenced stage[evidence], trials bool) (bases []stage[basis]) {
 	waters := p.shareYears(calm)
 	for i, own := range floods {
 		bases = append(bases, start(group, func() (b basis, err error) {
 			ladder, unsolved := own.ladder()
 			worst, unchecked := own.worst()
 			days, unsorted := calm()
-			if err = cmp.Or(unsolved, unchecked, unsorted); err != nil {
+			_, contradicted := evidenced() // since the years may cost far more than all else
+			if err = cmp.Or(unsolved, unchecked, unsorted, contradicted); err != nil {
 				return b, err
 			}
 			b.scenario, b.water = days.leftOut.outOf(p.study.Scenarios[i]), waters[i].value()
@@ -98,39 +96,51 @@ func (p planner) solveFlows(ctx context.Context, label string, site *sim.Site, f
 	return p.solveLadder(ctx, label, site, sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: len(flows), Chosen: flows})
 }
 
-// solveFloods runs the flows jobs of a scenario's site, which others may share.
-func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
+// solveEven runs the first flows job of a scenario's site, which others may share.
+func (p planner) solveEven(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
 	jobs, err := p.solveLadder(ctx, scenario.Name+"-flows", &scenario.Site, p.study.Ladder)
 	if err != nil {
 		return nil, err
 	}
-	if err = checkLadder(p.study, scenario, jobs); err != nil || p.study.ExtraSizes == 0 {
-		return jobs, err
-	}
-	flows := extraFlows(floodsOf(jobs), p.study.ExtraSizes)
-	extra, err := p.solveFlows(ctx, scenario.Name+"-extra", &scenario.Site, flows)
-	return append(jobs, extra...), err
+	return jobs, checkLadder(p.study, scenario, jobs)
 }
 
-// adaptFloods adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
-func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs []*Job) ([]*Job, error) {
-	ladder, factor := &p.study.Ladder, scenario.Peaks.Factor
-	if factor.Min == 1 && factor.Max == 1 {
-		return jobs, checkLaterLosses(p.study, scenario, jobs)
+// solveExtra runs its second, if it has one.
+func (p planner) solveExtra(ctx context.Context, scenario *study.Scenario, solving stage[[]*Job]) ([]*Job, error) {
+	even, err := solving()
+	if err != nil || p.study.ExtraSizes == 0 {
+		return nil, err
 	}
+	return p.solveFlows(ctx, scenario.Name+"-extra", &scenario.Site, extraFlows(floodsOf(even), p.study.ExtraSizes))
+}
+
+// completeLadder adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
+func (p planner) completeLadder(ctx context.Context, scenario *study.Scenario, solvingEven, solvingExtra stage[[]*Job]) ([]*Job, error) {
+	even, err := solvingEven()
+	if err != nil {
+		return nil, err
+	}
+	ladder, factor := &p.study.Ladder, scenario.Peaks.Factor
 	var flows []float64
 	if factor.Min < 1 {
-		flows = flowsBeyond(floodsOf(jobs), ladder.Rungs, factor.Min)
+		flows = flowsBeyond(floodsOf(even), ladder.Rungs, factor.Min)
 	}
 	if ladder.Highest == 0 && factor.Max > sim.Headroom {
-		flows = append(flows, flowsBeyond(floodsOf(jobs), ladder.Rungs, factor.Max/sim.Headroom)...)
+		flows = append(flows, flowsBeyond(floodsOf(even), ladder.Rungs, factor.Max/sim.Headroom)...)
 	}
+	var beyond []*Job
 	if len(flows) > 0 {
-		beyond, err := p.solveFlows(ctx, scenario.Name+"-beyond", &scenario.Site, flows)
-		if err != nil {
+		if beyond, err = p.solveFlows(ctx, scenario.Name+"-beyond", &scenario.Site, flows); err != nil {
 			return nil, err
 		}
-		jobs = slices.Concat(jobs, beyond)
 	}
-	return jobs, cmp.Or(checkLadder(p.study, scenario, jobs), checkLaterLosses(p.study, scenario, jobs))
+	extra, err := solvingExtra()
+	jobs := slices.Concat(even, extra, beyond)
+	if err == nil && (factor.Min != 1 || factor.Max != 1) {
+		err = checkLadder(p.study, scenario, jobs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return jobs, checkLaterLosses(p.study, scenario, jobs)
 }

@@ -53,7 +53,7 @@ type evidence struct {
 	jobs  []*Job
 }
 
-// calibrate solves each observed flood on the solver's cells, and refuses a study that misses one. That comes before all its other floods.
+// calibrate solves each observed flood on the solver's cells, and refuses a study that misses one.
 func (p planner) calibrate(ctx context.Context, cells *laidCells) (evidence, error) {
 	s := cells.asRead
 	if len(s.Surveyed)+len(s.Observed) == 0 {
@@ -72,7 +72,7 @@ func (p planner) calibrate(ctx context.Context, cells *laidCells) (evidence, err
 		site := cells.solved.Scenarios[0].Site
 		site.Plots = nil
 		for _, point := range flood.Points {
-			spot := cells.terrains[0].layout.Spot(point.Cell)
+			spot := cells.layouts[0].Spot(point.Cell)
 			site.Plots = append(site.Plots, sim.Plot{Spot: spot, Ground: spot.Bed})
 		}
 		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &site, Outputs: map[string]output{

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -58,51 +57,32 @@ func (l *LeftOut) outOf(scenario study.Scenario) *study.Scenario {
 	return &scenario
 }
 
-// A calmSearch keeps the jobs that it runs.
-type calmSearch struct {
-	planner
-	jobs []*Job
-}
-
 // findInTheWater takes the baseline's ladder. It refuses a study whose loss depends on a calm day that its files leave open.
-func (p planner) findInTheWater(ctx context.Context, solving stage[[]*Job]) (days calmDays, err error) {
-	jobs, err := solving()
-	if err != nil || p.study.Scenarios[0].Maps != nil {
+func (p planner) findInTheWater(ctx context.Context, sorting stage[calmRows], solving stage[[]*Job]) (days calmDays, err error) {
+	found, unsorted := sorting()
+	ladder, err := solving()
+	if err = cmp.Or(err, unsorted); err != nil || p.study.Scenarios[0].Maps != nil {
 		return days, err
 	}
-	ladder, search := floodsOf(jobs), calmSearch{planner: p}
-	found, err := search.sortByCalmDays(ctx, ladder)
-	if err != nil {
-		return days, err
-	}
-	losses := roughAverages(ladder, &p.study.Scenarios[0].Portfolio)
-	if len(found.wet) > 0 {
+	losses := roughAverages(floodsOf(ladder), &p.study.Scenarios[0].Portfolio)
+	if days.inDoubt, days.jobs = found.unsure, found.jobs; len(found.wet) > 0 {
 		days.leftOut = p.describeBuildings(found.wet, losses)
 	}
 	// A ladder's levees all hold, and a draft's has one flood. So in full mode only years show the whole loss.
 	if p.study.Mode == sim.Full && p.checkDoubt(found, losses) != nil {
-		if losses, err = search.lossesOfFewYears(ctx); err != nil {
+		brief := *p.study
+		brief.Years, brief.YearsPerShard = 2*fewestYears, 1
+		few, err := p.with(&brief).goOn(ctx, basis{scenario: &p.study.Scenarios[0], water: &solvedYears{name: study.Baseline}}, calmSuffix, simulation{})
+		if err != nil {
 			return days, err
 		}
+		days.jobs, losses = append(slices.Clip(days.jobs), few.Years), readYears(&brief, few.allYears()).BuildingLoss
 	}
-	days.inDoubt, days.jobs = found.unsure, search.jobs
 	return days, p.checkDoubt(found, losses)
 }
 
 // calmSuffix is that of a years job which prices the buildings in the water too, and so gives no loss so far.
 const calmSuffix = "-calm"
-
-// lossesOfFewYears returns each building's average in the baseline.
-func (p *calmSearch) lossesOfFewYears(ctx context.Context) ([]float64, error) {
-	brief := *p.study
-	brief.Years, brief.YearsPerShard = 2*fewestYears, 1
-	few, err := p.with(&brief).goOn(ctx, basis{scenario: &p.study.Scenarios[0], water: &solvedYears{name: study.Baseline}}, calmSuffix, simulation{})
-	if err != nil {
-		return nil, err
-	}
-	p.jobs = append(p.jobs, few.Years)
-	return readYears(&brief, few.allYears()).BuildingLoss, nil
-}
 
 // checkDoubt takes every building's average loss, and refuses if the unsure ones have too much of it.
 func (p planner) checkDoubt(found calmRows, losses []float64) error {
@@ -121,36 +101,60 @@ func (p planner) checkDoubt(found calmRows, losses []float64) error {
 type calmRows struct {
 	wet, unsure []int
 	keys        []string // that would settle the unsure ones
+	jobs        []*Job
 }
 
-func (p *calmSearch) sortByCalmDays(ctx context.Context, ladder []solved) (found calmRows, err error) {
-	damaged, yearly, err := p.damagedYearly(ctx, ladder)
-	part := func(label string, day study.CalmDay, flows []hydro.Point, rows []int, isLast bool) (wet, dry []int) {
-		if day.Flows = flows; err == nil && len(rows) > 0 {
-			wet, dry, err = p.partByWater(ctx, label, day, yearly.flow(), rows, isLast)
+// sortByCalmDays takes the baseline's first floods. If any building is in doubt it solves all the days at once, since each is only one flood.
+func (p planner) sortByCalmDays(ctx context.Context, solving stage[[]*Job]) (found calmRows, err error) {
+	ladder, err := solving()
+	if err != nil || p.study.Scenarios[0].Maps != nil {
+		return found, err
+	}
+	job, err := p.solveYearly(ctx, floodsOf(ladder))
+	if err != nil || job == nil {
+		return found, err
+	}
+	calm, yearly := &p.study.Calm, job.pilots()[0]
+	days, damaged := calmDaysOf(calm), damagedBy(yearly, &p.study.Scenarios[0].Portfolio)
+	if found.jobs, found.keys = []*Job{job}, calm.Keys; len(damaged) == 0 {
+		return found, nil
+	}
+	firsts, err := atOnce(ctx, len(days), func(ctx context.Context, i int) (*Job, error) {
+		return p.solveCalm(ctx, days[i], "", calmSite(p.study.Scenarios[0].Site, days[i].CalmDay), yearly.flow())
+	})
+	if err != nil {
+		return found, err
+	}
+	found.jobs = append(found.jobs, firsts...)
+	var dry []int
+	for i, day := range days {
+		part := func(rows []int) (wet, dry []int) {
+			var more []*Job
+			wet, dry, more, err = p.partByWater(ctx, day, firsts[i], rows)
+			found.jobs = append(found.jobs, more...)
+			return wet, dry
 		}
-		return wet, dry
-	}
-	calm, dry := &p.study.Calm, []int(nil)
-	found.keys = calm.Keys
-	found.wet, dry = part("calm", calm.Low, calm.Low.Flows, damaged, len(calm.Keys) == 0)
-	if len(calm.Keys) > 0 {
-		found.unsure, dry = part("calm_high", calm.High, calm.High.Flows, dry, true)
-	}
-	if !slices.Equal(calm.Dry, calm.Low.Flows) {
-		deep, shallow := partRows(found.wet, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
-		stillWet, onlyByGuess := part("calm_dry", calm.Low, calm.Dry, shallow, false)
-		found.wet, found.unsure = slices.Sorted(slices.Values(append(deep, stillWet...))), append(found.unsure, onlyByGuess...)
-	}
-	if calm.FarEbb != nil {
-		stillWet, onlyByGuess := part("calm_ebb", *calm.FarEbb, calm.Low.Flows, found.wet, len(calm.Keys) == 0)
-		if found.wet, found.unsure = stillWet, append(found.unsure, onlyByGuess...); len(onlyByGuess) > 0 {
-			found.keys = calm.KeysWithTide()
+		switch day.label {
+		case "calm":
+			found.wet, dry = part(damaged)
+		case "calm_high":
+			found.unsure, dry = part(dry)
+		case "calm_dry":
+			deep, shallow := partRows(found.wet, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
+			stillWet, onlyByGuess := part(shallow)
+			found.wet, found.unsure = slices.Sorted(slices.Values(append(deep, stillWet...))), append(found.unsure, onlyByGuess...)
+		case "calm_ebb":
+			stillWet, onlyByGuess := part(found.wet)
+			if found.wet, found.unsure = stillWet, append(found.unsure, onlyByGuess...); len(onlyByGuess) > 0 {
+				found.keys = calm.KeysWithTide()
+			}
+		case "calm_steady":
+			covered, _ := part(dry)
+			found.unsure = append(found.unsure, covered...)
 		}
-	}
-	if !slices.Equal(calm.Steady, calm.High.Flows) {
-		covered, _ := part("calm_steady", calm.High, calm.Steady, dry, false)
-		found.unsure = append(found.unsure, covered...)
+		if err != nil {
+			break
+		}
 	}
 	return found, err
 }
@@ -166,24 +170,18 @@ func partRows(rows []int, test func(row int) bool) (passed, failed []int) {
 	return passed, failed
 }
 
-// damagedYearly returns the rows of the buildings that the yearly flood damages, and that flood. Each mode has its own
-// ladder, so that only shows whether there can be any. In most studies there are none, and the flood need not be solved.
-func (p *calmSearch) damagedYearly(ctx context.Context, ladder []solved) (rows []int, yearly solved, err error) {
+// solveYearly returns the job of the yearly flood. Each mode has its own ladder, so that only shows whether
+// the flood can damage any building. In most studies it cannot, and there is no job.
+func (p planner) solveYearly(ctx context.Context, ladder []solved) (*Job, error) {
 	baseline := &p.study.Scenarios[0]
 	larger := slices.IndexFunc(ladder, func(flood solved) bool { return flood.chance <= yearlyChance })
 	harmless := larger >= 0 && damagedBy(ladder[larger], &baseline.Portfolio) == nil
 	if river := &baseline.Site.River; harmless || len(river.Inflows)+len(river.Sea.Cells) == 0 {
-		return nil, yearly, nil
+		return nil, nil
 	}
-	job, err := p.solvePilots(ctx, "yearly", holding(baseline.Site), &baseline.Peaks, sim.Pilots{{
+	return p.solvePilots(ctx, "yearly", holding(baseline.Site), &baseline.Peaks, sim.Pilots{{
 		Reference: sim.Reference{Period: 1 / yearlyChance}, Tuning: baseline.Site.River.Settings.Tuning,
 	}})
-	if err != nil {
-		return nil, yearly, err
-	}
-	p.jobs = append(p.jobs, job)
-	yearly = job.pilots()[0]
-	return damagedBy(yearly, &baseline.Portfolio), yearly, nil
 }
 
 // damagedBy returns the rows of the buildings that a flood damages with their floors as given.
@@ -196,77 +194,6 @@ func damagedBy(flood solved, portfolio *damage.Portfolio) (rows []int) {
 	return rows
 }
 
-// partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,
-// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water.
-// That leaves them to fill any lagoon alone. If they cannot, it is enough that they come as far as the tide did.
-func (p *calmSearch) partByWater(ctx context.Context, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
-	smallest, dry := smallestShare(day.Flows, size), rows
-	mustComeThrough := isLast && smallest > 0
-	solve := func(suffix string, site *sim.Site) (flood solved, isFinal bool) {
-		if mustComeThrough && site.River.Steady {
-			site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
-		}
-		var jobs []*Job
-		if jobs, err = p.solveFlows(ctx, label+suffix, site, []float64{size}); err != nil {
-			return flood, true
-		}
-		p.jobs = append(p.jobs, jobs...)
-		flood, balance := floodsOf(jobs)[0], readBalances(jobs...)[0]
-		// A low flow takes longer than a flood to run down the river.
-		wetted, left := partRows(dry, func(row int) bool { return flood.later[row] > damage.WetDepth })
-		wet, dry = slices.Sorted(slices.Values(append(wet, wetted...))), left
-		cameThrough := site.River.Steady && (balance.Settled() || balance.Filling <= smallest/2)
-		return flood, !mustComeThrough || len(dry) == 0 || cameThrough
-	}
-	first, isFinal := solve("", calmSite(p.study.Scenarios[0].Site, day))
-	if !isFinal && day.HasTide() {
-		ebbed := calmSite(p.study.Scenarios[0].Site, day.AtLowWater())
-		if _, isFinal = solve("_river", ebbed); !isFinal {
-			drainWhereTheTideCame(&ebbed.River, first, day.HighTide(size))
-			_, isFinal = solve("_mouth", ebbed)
-		}
-	}
-	if !isFinal {
-		err = fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
-			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)
-	}
-	return wet, dry, err
-}
-
-// drainWhereTheTideCame makes sea of the cells that a day wetted, and that its high tide can reach over the ground or through open culverts.
-func drainWhereTheTideCame(river *hydro.River, day solved, highTide float64) {
-	tidal, wetted := river.Terrain.Below(highTide, river.Sea.Cells), wetRungs{floods: []solved{day}, depths: river.Terrain.Subgrid.Size > 1}
-	from := slices.Clone(river.Sea.Cells)
-	for known := 0; known < len(from); {
-		known = len(from)
-		for _, culvert := range river.Culverts {
-			for _, link := range culvert.Links {
-				if !culvert.Flap && tidal[link.From] != tidal[link.To] && max(river.Terrain.Bed[link.From], river.Terrain.Bed[link.To]) < highTide {
-					from = append(from, link.From, link.To)
-					tidal = river.Terrain.Below(highTide, from)
-				}
-			}
-		}
-	}
-	river.Sea.Cells, river.Sea.Floors = nil, nil
-	for cell := range tidal {
-		if tidal[cell] && wetted.wet(0, cell, 0) {
-			river.Sea.Cells = append(river.Sea.Cells, cell)
-		}
-	}
-}
-
-// smallestShare returns that of the least of some flows in their sum. It is zero only if all are.
-func smallestShare(flows []hydro.Point, size float64) float64 {
-	var least, sum float64
-	for _, p := range flows {
-		if flow := p.Base + float64(p.PerSize*size); flow > 0 {
-			least, sum = min(cmp.Or(least, flow), flow), sum+flow
-		}
-	}
-	return least / cmp.Or(sum, 1)
-}
-
 // describeBuildings takes some rows, and every building's average loss.
 func (p planner) describeBuildings(rows []int, losses []float64) *LeftOut {
 	out := &LeftOut{Rows: rows}
@@ -275,24 +202,6 @@ func (p planner) describeBuildings(rows []int, losses []float64) *LeftOut {
 		out.IDs, out.Value, out.Loss = append(out.IDs, building.ID), out.Value+building.Value, out.Loss+losses[row]
 	}
 	return out
-}
-
-// calmSite returns a site on a calm day, when no rain falls and all levees hold.
-func calmSite(site sim.Site, day study.CalmDay) *sim.Site {
-	river := &site.River
-	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{Lead: site.Draws.Lead, Companions: site.Draws.Companions}, 0, false, nil, nil
-	river.Sea.Level, river.Sea.Surge = day.Sea, day.Surge
-	if day.HighestPool != nil {
-		river.Sea.PoolLevel = min(river.Sea.PoolLevel, *day.HighestPool)
-	}
-	river.Steady, river.Seconds = !day.HasTide(), max(river.Seconds, study.TideSeconds)
-	river.MostSeconds = max(river.MostSeconds, river.Seconds)
-	river.Inflows = slices.Clone(river.Inflows)
-	for i, flow := range day.Flows {
-		flow.Seconds = calmRampSeconds
-		river.Inflows[i].Flow = hydro.Series{{}, flow}
-	}
-	return &site
 }
 
 // addWhatIsNotPriced gives the results what a reader might take to be in the losses, or out of them.

@@ -122,6 +122,9 @@ func (e *cellErrors) addBreaches(allOpen []splitFlood, alone []comparedReach) fl
 	together := e.addBreached(allOpen)
 	var net, apart, whole float64
 	for _, reach := range alone {
+		if reach.cents == 0 {
+			continue
+		}
 		moved := float64(reach.cents * e.addBreached(readSplit(reach.jobs)))
 		net, apart, whole = net+moved, apart+math.Abs(moved), whole+reach.cents
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -27,13 +29,11 @@ type laidCells struct {
 	asRead, solved *study.Study
 	size           *Cells // nil in a study of maps
 	pilots         []*Job
-	terrains       []laidTerrain // by scenario
+	layouts        []*subgrid.Layout // by scenario
 }
 
-// A laidTerrain is one scenario's cells.
-type laidTerrain struct {
-	layout *subgrid.Layout
-	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
+// A measuredTerrain has the error of a sub-grid on a terrain that is not the baseline's, and the Trials that found it.
+type measuredTerrain struct {
 	Trials  []*Job
 	subgrid *subgrid.Choice
 }
@@ -41,46 +41,56 @@ type laidTerrain struct {
 // layCells runs any pilot floods.
 func (p planner) layCells(ctx context.Context) (*laidCells, error) {
 	if p.study.Scenarios[0].Maps != nil {
-		return p.onCells(ctx, subgrid.Choice{}, nil)
+		return p.onCells(subgrid.Choice{}, nil)
 	}
 	fitted, pilots, err := p.fitCells(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return p.onCells(ctx, fitted, pilots)
+	return p.onCells(fitted, pilots)
 }
 
 // onCells does that for cells that some pilots have fitted.
-func (p planner) onCells(ctx context.Context, fitted subgrid.Choice, pilots []*Job) (*laidCells, error) {
-	cells := &laidCells{asRead: p.study, solved: new(*p.study), pilots: pilots, terrains: make([]laidTerrain, len(p.study.Scenarios))}
+func (p planner) onCells(fitted subgrid.Choice, pilots []*Job) (*laidCells, error) {
+	cells := &laidCells{asRead: p.study, solved: new(*p.study), pilots: pilots, layouts: make([]*subgrid.Layout, len(p.study.Scenarios))}
 	if p.study.Scenarios[0].Maps != nil {
 		return cells, nil
 	}
 	cells.size, cells.solved.Scenarios = &Cells{Subgrid: fitted}, slices.Clone(p.study.Scenarios)
-	laid := map[terrainKey]laidTerrain{}
-	for i := range cells.terrains {
+	laid := map[terrainKey]*subgrid.Layout{}
+	for i := range cells.layouts {
 		scenario := &p.study.Scenarios[i]
 		key := keyOf(&scenario.Site.River.Terrain)
-		terrain, isLaid := laid[key]
-		if !isLaid {
-			terrain.layout = subgrid.New(&scenario.Site.River, fitted.Size)
-			if i > 0 && fitted.Against > 0 {
-				pilots := pilotJobs{planner: p, prefix: scenario.Name + "-"}
-				measured, err := subgrid.Measure(ctx, scenario.Site, fitted, pilots.solve)
-				if err != nil {
-					return nil, err
-				}
-				terrain.subgrid, terrain.Trials = &measured, pilots.jobs
-			}
+		if laid[key] == nil {
+			laid[key] = subgrid.New(&scenario.Site.River, fitted.Size)
 		}
-		if err := checkLinks(p.study, scenario, terrain.layout); err != nil {
+		if err := checkLinks(p.study, scenario, laid[key]); err != nil {
 			return nil, err
 		}
-		site := terrain.layout.Site(scenario.Site)
+		site := laid[key].Site(scenario.Site)
 		site.River.Settings.Tuning = fitted.Tuning
-		laid[key], cells.terrains[i], cells.solved.Scenarios[i].Site = terrain, terrain, site
+		cells.layouts[i], cells.solved.Scenarios[i].Site = laid[key], site
 	}
 	return cells, nil
+}
+
+// startMeasuring returns each scenario's terrain.
+func (p planner) startMeasuring(ctx context.Context, group *errgroup.Group, cells *laidCells) (all []stage[measuredTerrain]) {
+	byLayout := map[*subgrid.Layout]stage[measuredTerrain]{cells.layouts[0]: known(measuredTerrain{})}
+	for i, layout := range cells.layouts {
+		if scenario := &cells.asRead.Scenarios[i]; byLayout[layout] == nil {
+			byLayout[layout] = start(group, func() (measuredTerrain, error) {
+				if cells.size.Subgrid.Against == 0 {
+					return measuredTerrain{}, nil
+				}
+				pilots := pilotJobs{planner: p, prefix: scenario.Name + "-"}
+				measured, err := subgrid.Measure(ctx, scenario.Site, cells.size.Subgrid, pilots.solve)
+				return measuredTerrain{pilots.jobs, &measured}, err
+			})
+		}
+		all = append(all, byLayout[layout])
+	}
+	return all
 }
 
 // A terrainKey is the same for the scenarios that leave a terrain alone, since they share its memory.
@@ -164,21 +174,10 @@ func (j *Job) pilots() []solved {
 func (p planner) solveFinest(ctx context.Context, cells *laidCells, index int, c comparison) (jobs []*Job, err error) {
 	scenario, asRead, fitted := &p.study.Scenarios[index], cells.asRead.Scenarios[index].Site, &cells.size.Subgrid
 	probed := c.site(*withPlots(asRead, subgrid.Probes(&asRead.River.Terrain, splitProbes)))
-	for _, side := range []struct {
-		label  string
-		layout *subgrid.Layout
-		tuning hydro.Tuning
-	}{
-		{"finest", subgrid.New(&asRead.River, fitted.Against), subgrid.Untuned(fitted.Against).Tuning},
-		{"coarse", cells.terrains[index].layout, fitted.Tuning},
-	} {
-		site := side.layout.Site(*probed)
-		site.River.Settings.Tuning = side.tuning
-		job, err := p.solvePilots(ctx, c.prefix(scenario)+side.label, &site, &scenario.Peaks, c.floods(&site))
-		if err != nil {
-			return nil, err
-		}
-		jobs = append(jobs, job)
-	}
-	return jobs, nil
+	layouts := [...]*subgrid.Layout{subgrid.New(&asRead.River, fitted.Against), cells.layouts[index]}
+	return atOnce(ctx, len(layouts), func(ctx context.Context, side int) (*Job, error) {
+		site := layouts[side].Site(*probed)
+		site.River.Settings.Tuning = [...]hydro.Tuning{subgrid.Untuned(fitted.Against).Tuning, fitted.Tuning}[side]
+		return p.solvePilots(ctx, c.prefix(scenario)+[...]string{"finest", "coarse"}[side], &site, &scenario.Peaks, c.floods(&site))
+	})
 }

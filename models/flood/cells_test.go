@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -95,9 +97,15 @@ func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
+	var terrains []stage[measuredTerrain]
 	lay := func(site brook.Site) *laidCells {
-		s := load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) })
-		laid, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context())
+		p := planner{load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) }), t.TempDir(), Local{}}
+		laid, err := p.layCells(t.Context())
+		if err == nil {
+			var group errgroup.Group
+			terrains = p.startMeasuring(t.Context(), &group, laid)
+			err = group.Wait()
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,10 +121,10 @@ levee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]`)
 		site.Append("road.csv", fmt.Sprintln("1137.5,", y))
 	}
 	laid := lay(site)
-	if wall := laid.terrains[2].subgrid; wall == nil || wall.LevelError == laid.size.Subgrid.LevelError {
+	if wall := terrains[2].value().subgrid; wall == nil || wall.LevelError == laid.size.Subgrid.LevelError {
 		t.Errorf("with a wall across the river the cells are %+v", wall)
 	}
-	if road := laid.terrains[1].subgrid; road == nil || road.LevelError < 2*laid.size.Subgrid.LevelError {
+	if road := terrains[1].value().subgrid; road == nil || road.LevelError < 2*laid.size.Subgrid.LevelError {
 		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a road across the river", laid.size.Subgrid, road)
 	}
 	canal := brook.New().Reshape(4, func(x, y float64) float64 {

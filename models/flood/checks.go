@@ -16,12 +16,21 @@ type checks struct {
 	walls    wallTrial
 }
 
+// checkedStages are those whose values some check reads.
+type checkedStages struct {
+	records stage[[]*Job]
+	floods  []firstFloods
+	sorted  stage[calmRows]
+	years   []stage[simulation]
+}
+
 // startChecks returns each scenario's.
-func (p planner) startChecks(ctx context.Context, group *errgroup.Group, cells *laidCells, records stage[[]*Job], bases []stage[basis], years []stage[simulation]) (all []stage[checks]) {
-	comparers, pastFits, walls := p.comparers(ctx, cells, bases), p.startPastFits(ctx, group, records), p.startWallChecks(ctx, group, cells, bases)
+func (p planner) startChecks(ctx context.Context, group *errgroup.Group, cells *laidCells, stages checkedStages) (all []stage[checks]) {
+	comparers, pastFits := p.comparers(ctx, cells, stages.floods), p.startPastFits(ctx, group, stages.records)
+	walls := p.startWallChecks(ctx, group, cells, comparers, stages.sorted)
 	for i, compare := range comparers {
 		compared := start(group, compare.everyReach)
-		alone := start(group, func() ([]comparedReach, error) { return compare.costliestReaches(years[i]) })
+		alone := start(group, func() ([]comparedReach, error) { return compare.costliestReaches(ctx, stages.years[i]) })
 		all = append(all, start(group, func() (c checks, err error) {
 			var failures [4]error
 			c.compared, failures[0] = compared()

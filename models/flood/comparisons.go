@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -19,7 +17,7 @@ import (
 // A comparison is a few floods that two jobs solve: one on finer cells, and one on the study's own. See [cellErrors].
 //
 // With every reach open, a polder can fill through one that hardly ever fails, and not by the way that
-// its loss comes. So the costliest reaches are each compared alone too, once the years have shown which they are.
+// its loss comes. So the costliest reaches are each compared alone too.
 type comparison struct {
 	alone int   // a reach, or everyReach
 	hold  []int // the reaches that do not fail
@@ -38,14 +36,18 @@ func (c comparison) prefix(scenario *study.Scenario) string {
 	return fmt.Sprintf("%s-reach%d_", scenario.Name, c.alone+1)
 }
 
-// floods returns one for each of the sim.SplitPeriods with the levees holding, and then with them at their weakest. A reach alone has only the second kind.
-func (c comparison) floods(site *sim.Site) (floods sim.Pilots) {
-	kinds := []sim.ReferenceKind{sim.Likeliest, sim.Breached}[:1+min(len(site.Draws.Reaches), 1)]
+// floods returns those of the sim.SplitPeriods. A reach alone has none in which it holds.
+func (c comparison) floods(site *sim.Site) sim.Pilots {
 	if c.alone != everyReach {
-		kinds = kinds[1:]
+		return floodsOfPeriods(site, sim.SplitPeriods)[len(sim.SplitPeriods):]
 	}
-	for _, kind := range kinds {
-		for _, period := range sim.SplitPeriods {
+	return floodsOfPeriods(site, sim.SplitPeriods)
+}
+
+// floodsOfPeriods returns one for each period with the levees holding, and then with them at their weakest if any can fail.
+func floodsOfPeriods(site *sim.Site, periods []float64) (floods sim.Pilots) {
+	for _, kind := range []sim.ReferenceKind{sim.Likeliest, sim.Breached}[:1+min(len(site.Draws.Reaches), 1)] {
+		for _, period := range periods {
 			floods = append(floods, sim.Pilot{Reference: sim.Reference{Period: period, Kind: kind}, Tuning: site.River.Settings.Tuning})
 		}
 	}
@@ -67,8 +69,8 @@ type comparer struct {
 }
 
 // comparers returns one for each scenario. Those with the same floods share their jobs.
-func (p planner) comparers(ctx context.Context, cells *laidCells, bases []stage[basis]) []comparer {
-	all, solve := slices.Repeat([]comparer{{everyReach: known[[]*Job](nil)}}, len(bases)), p.solveSplit
+func (p planner) comparers(ctx context.Context, cells *laidCells, floods []firstFloods) []comparer {
+	all, solve := slices.Repeat([]comparer{{everyReach: known[[]*Job](nil)}}, len(floods)), p.solveSplit
 	if cells.size != nil && cells.size.Subgrid.Against > 0 {
 		solve = p.solveFinest
 	} else if cells.size == nil || !canSplit(&p.study.Scenarios[0].Site.River) {
@@ -85,11 +87,11 @@ func (p planner) comparers(ctx context.Context, cells *laidCells, bases []stage[
 		all[i].everyReach = sync.OnceValues(func() ([]*Job, error) { return solve(ctx, cells, i, comparison{alone: everyReach}) })
 		for reach := range p.study.Reaches {
 			all[i].alone = append(all[i].alone, sync.OnceValues(func() ([]*Job, error) {
-				b, err := bases[i]()
+				worst, err := floods[i].worst()
 				if err != nil {
 					return nil, err
 				}
-				return solve(ctx, cells, i, comparison{reach, holdingBeside(referencesOf(b.worst), reach, len(p.study.Reaches))})
+				return solve(ctx, cells, i, comparison{reach, holdingBeside(referencesOf(worst), reach, len(p.study.Reaches))})
 			}))
 		}
 	}
@@ -108,31 +110,39 @@ func holdingBeside(worst references, reach, count int) (hold []int) {
 	return hold
 }
 
-// A comparedReach has a comparison's two jobs, and what the reach adds to all the years' loss.
+// A comparedReach has a comparison's two jobs, and what the reach adds to all the years' loss. That is zero if it is too little to count.
 type comparedReach struct {
 	reach int
 	cents float64
 	jobs  []*Job
 }
 
-// costliestReaches compares those of a scenario, once its years have run.
-func (c comparer) costliestReaches(simulating stage[simulation]) ([]comparedReach, error) {
-	jobs, err := simulating()
-	if err != nil || len(c.alone) < 2 {
+// costliestReaches compares those of a scenario. A few are all compared at once, whatever they cost. Among more, its years must choose.
+func (c comparer) costliestReaches(ctx context.Context, simulating stage[simulation]) ([]comparedReach, error) {
+	if len(c.alone) < 2 {
+		return nil, nil
+	}
+	if len(c.alone) <= mostAlone {
+		if _, err := atOnce(ctx, len(c.alone), func(_ context.Context, reach int) ([]*Job, error) { return c.alone[reach]() }); err != nil {
+			return nil, err
+		}
+	}
+	years, err := simulating()
+	if err != nil {
 		return nil, err
 	}
 	var costly []comparedReach
-	whole := total(jobs.allYears().sums(sim.BuildingLossOutput))
-	for reach, cents := range jobs.allYears().sums(sim.ReachLossOutput) {
+	whole := total(years.allYears().sums(sim.BuildingLossOutput))
+	for reach, cents := range years.allYears().sums(sim.ReachLossOutput) {
 		if cents > leastAloneShare*whole {
 			costly = append(costly, comparedReach{reach: reach, cents: cents})
+		} else if len(c.alone) <= mostAlone {
+			costly = append(costly, comparedReach{reach: reach})
 		}
 	}
 	slices.SortStableFunc(costly, func(a, b comparedReach) int { return cmp.Compare(b.cents, a.cents) })
-	costly = costly[:min(len(costly), mostAlone)]
-	var group errgroup.Group
-	for i := range costly {
-		group.Go(func() (err error) { costly[i].jobs, err = c.alone[costly[i].reach](); return err })
-	}
-	return costly, group.Wait()
+	return atOnce(ctx, min(len(costly), mostAlone), func(_ context.Context, i int) (_ comparedReach, err error) {
+		costly[i].jobs, err = c.alone[costly[i].reach]()
+		return costly[i], err
+	})
 }

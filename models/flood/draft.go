@@ -39,7 +39,7 @@ var draftPeriods = []float64{1.05, 2, 4, 10, 25, 100, 1000}
 // RunDraft computes one in about a tenth of the study's time, keeping its job folders under dir.
 func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner) (*Draft, error) {
 	p := planner{shortened(whole), dir, runner}
-	cells, err := p.onCells(ctx, subgrid.Untuned(whole.Subgrid), nil)
+	cells, err := p.onCells(subgrid.Untuned(whole.Subgrid), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,8 @@ func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner
 	p, draft := p.with(s), &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Unchecked: s.Unchecked, Scenarios: make([]DraftScenario, len(s.Scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
 	ladders := p.startDraftFloods(ctx, group)
-	calm := start(group, func() (calmDays, error) { return p.findInTheWater(ctx, ladders[0]) })
+	sorted := func() (calmRows, error) { return p.sortByCalmDays(ctx, ladders[0]) }
+	calm := start(group, func() (calmDays, error) { return p.findInTheWater(ctx, sorted, ladders[0]) })
 	waters := p.shareYears(calm)
 	for i, scenario := range s.Scenarios {
 		group.Go(func() error {

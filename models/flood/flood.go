@@ -8,6 +8,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 // Plan is a study's jobs.
@@ -38,12 +40,14 @@ type Plan struct {
 
 // ScenarioJobs is the values of one scenario's stages. Scenarios share the jobs that would be the same.
 type ScenarioJobs struct {
-	laidTerrain
+	measuredTerrain
 	basis
 	simulation
 	checks
 	// Maps solves the likeliest reference floods.
 	Maps []*Job
+
+	layout *subgrid.Layout
 }
 
 // Solved returns the jobs that simulate no years, but for those of the levees' check.
@@ -93,43 +97,48 @@ func (p planner) with(s *study.Study) planner {
 	return p
 }
 
-// plan starts the stages, of which each waits only for those on its left:
+// plan starts the stages. Each waits only for those whose values it reads, so most studies have three rounds of floods at most:
 //
-//	cells ─ floods ─ calm days ─ bases ─ years ─┐
-//	records ────────────────────────────────────┴─ checks
+//	cells ─┬─ even floods ─┬─ extra floods ─┬─ bases ─ years
+//	       │               └─ calm days ────┘
+//	       ├─ observed floods
+//	       └─ floods on finer cells ─ two steps toward a levee's topping
 //
-// Each check waits for as few of those as it can. Unless the study is run whole, it has no checks and its last years are only written.
-func (p planner) plan(ctx context.Context, whole bool) (*Plan, error) {
-	cells, err := p.layCells(ctx)
-	if err != nil {
-		return nil, err
-	}
-	evidence, err := p.calibrate(ctx, cells)
-	if err != nil {
-		return nil, err
-	}
-	p = p.with(cells.solved)
-	group, ctx := errgroup.WithContext(ctx)
+// Unless the study is run whole, it has no checks and its last years are only written. See journal/flood-waits.md.
+func (p planner) plan(outer context.Context, whole bool) (*Plan, error) {
+	group, ctx := errgroup.WithContext(outer)
 	records := start(group, func() ([]*Job, error) { return p.doubtRecords(ctx) })
-	floods := p.startFloods(ctx, group)
-	calm := start(group, func() (calmDays, error) { return p.findInTheWater(ctx, floods[0].ladder) })
-	bases := p.startBases(ctx, group, floods, calm, whole)
-	precise := start(group, func() (preciseYears, error) { return p.reachPrecision(ctx, bases) })
-	years := p.startYears(ctx, group, bases, precise, whole)
+	cells, err := start(group, func() (*laidCells, error) { return p.layCells(ctx) })()
+	if err != nil {
+		return nil, group.Wait()
+	}
+	solver := p.with(cells.solved)
+	// A study that contradicts its evidence may fail in other ways too. So those do not end this stage, and its error comes first.
+	evidenced := start(group, func() (evidence, error) { return solver.calibrate(outer, cells) })
+	measured := solver.startMeasuring(ctx, group, cells)
+	floods := solver.startFloods(ctx, group)
+	sorted := start(group, func() (calmRows, error) { return solver.sortByCalmDays(ctx, floods[0].even) })
+	calm := start(group, func() (calmDays, error) { return solver.findInTheWater(ctx, sorted, floods[0].ladder) })
+	bases := solver.startBases(ctx, group, floods, calm, evidenced, whole)
+	precise := start(group, func() (preciseYears, error) { return solver.reachPrecision(ctx, bases) })
+	years := solver.startYears(ctx, group, bases, precise, whole)
 	checked := slices.Repeat([]stage[checks]{known(checks{})}, len(years))
 	if whole {
-		checked = p.startChecks(ctx, group, cells, records, bases, years)
+		checked = solver.startChecks(ctx, group, cells, checkedStages{records, floods, sorted, years})
 	}
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	shown, refusal := evidenced()
+	if err = cmp.Or(refusal, err); err != nil {
 		return nil, err
 	}
+	days := calm.value()
 	plan := &Plan{
-		Study: new(*cells.asRead), Records: records.value(), Cells: cells.size, Trials: slices.Concat(cells.pilots, evidence.jobs, calm.value().jobs),
-		LeftOut: calm.value().leftOut, Calibration: evidence.found, inDoubt: calm.value().inDoubt,
+		Study: new(*p.study), Records: records.value(), Cells: cells.size, Trials: slices.Concat(cells.pilots, shown.jobs, days.jobs),
+		LeftOut: days.leftOut, Calibration: shown.found, inDoubt: days.inDoubt,
 	}
 	plan.Study.Years = precise.value().study.Years
-	for i, terrain := range cells.terrains {
-		plan.Scenarios = append(plan.Scenarios, ScenarioJobs{terrain, bases[i].value(), years[i].value(), checked[i].value(), floods[i].maps.value()})
+	for i, layout := range cells.layouts {
+		plan.Scenarios = append(plan.Scenarios, ScenarioJobs{measured[i].value(), bases[i].value(), years[i].value(), checked[i].value(), floods[i].maps.value(), layout})
 	}
 	return plan, nil
 }

@@ -70,11 +70,11 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 
 	var labels []string
 	for _, job := range results.Jobs() {
-		labels = append(labels, strings.TrimRight(job.Label, "1234567"))
+		labels = append(labels, strings.TrimRight(job.Label, "12"))
 	}
 	if !slices.Equal(slices.Compact(labels), []string{
 		"split", "unsplit", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-split", "levee-unsplit", "levee-flows", "levee-extra", "levee-maps",
-		"levee-whole_before", "levee-whole_after", "levee-halved_before", "levee-halved_after", "levee-whole_after", "levee-halved_after", "levee-years",
+		"baseline-whole", "baseline-halved", "levee-whole", "levee-halved", "levee-whole_after", "levee-halved_after", "levee-years",
 		"wetter-split", "wetter-unsplit", "wetter-maps", "wetter-years",
 	}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)

@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -47,6 +46,8 @@ type Job struct {
 	floods *Job
 	marks  spacedMarks
 
+	// cost is that of one of its floods, in floods on the study's own cells.
+	cost  float64
 	plots []sim.Plot // at which the study reads its floods
 	water []standing // of each shard
 
@@ -114,20 +115,14 @@ func (p planner) runInParts(ctx context.Context, label string, whole jobFile, in
 	for _, output := range whole.Outputs {
 		perJob = min(perJob, contract.MaxConcatBytes/contract.ValueBytes/max(output.Length, 1))
 	}
-	jobs := make([]*Job, (count+perJob-1)/perJob)
-	group, ctx := errgroup.WithContext(ctx)
-	for i := range jobs {
+	return atOnce(ctx, (count+perJob-1)/perJob, func(ctx context.Context, i int) (*Job, error) {
 		file, label, first := whole, label, i*perJob
 		if i > 0 {
 			label += strconv.Itoa(i + 1)
 		}
 		file.Args, file.Shards = append(slices.Clone(whole.Args), strconv.Itoa(whole.first+first)), uint64(min(perJob, count-first))
-		group.Go(func() (err error) {
-			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
-			return err
-		})
-	}
-	return jobs, group.Wait()
+		return p.writeAndRun(ctx, label, file, inputs)
+	})
 }
 
 // memoryLimit is the default, or a multiple of it for a large site or other large inputs, which grow as they are read.
@@ -169,7 +164,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 	job := &Job{Label: label, tabled: file.tabled, rungs: file.rungs, floods: file.floods}
 	if file.site != nil {
 		inputs, job.plots = maps.Clone(inputs), file.site.Plots
-		inputs[sim.SiteInput] = sim.Encode(file.site)
+		inputs[sim.SiteInput], job.cost = sim.Encode(file.site), costOf(s, file)
 	}
 	var loader jobfile.Loader
 	if file.floods != nil {
@@ -261,3 +256,14 @@ func (j *Job) rowsOf(output string) uint64 {
 	}
 	return c.Shards
 }
+
+// costOf returns a job's, which must have a site. A flood's steps go with the size of its cells, and so does each side of its grid.
+func costOf(s *study.Study, file jobFile) float64 {
+	finer := float64(file.site.River.Terrain.Columns) / float64((s.Frame.Columns+s.Subgrid-1)/s.Subgrid)
+	if file.Args[0] == sim.Split {
+		finer *= 2
+	}
+	return finer * finer * finer
+}
+
+func (j *Job) isOnFinerCells() bool { return j.cost > 1.5 }

@@ -40,13 +40,17 @@ func (p planner) startPastFits(ctx context.Context, group *errgroup.Group, doubt
 		_, _, inputs := floodKeys(scenario)
 		all = append(all, start(group, solved.once(inputs, func() (fits []pastFit, err error) {
 			records, err := doubting()
-			for gauge := 0; gauge < len(records) && err == nil; gauge++ {
-				if fit := (pastFit{gauge: gauge, record: records[gauge]}); refitsGoPast(fit.record) {
-					fit.floods, err = p.solvePastFit(ctx, scenario, gauge, fit.record)
-					fits = append(fits, fit)
-				}
+			if err != nil {
+				return nil, err
 			}
-			return fits, err
+			fits, err = atOnce(ctx, len(records), func(ctx context.Context, gauge int) (_ pastFit, err error) {
+				fit := pastFit{gauge: gauge, record: records[gauge]}
+				if refitsGoPast(fit.record) {
+					fit.floods, err = p.solvePastFit(ctx, scenario, gauge, fit.record)
+				}
+				return fit, err
+			})
+			return slices.DeleteFunc(fits, func(fit pastFit) bool { return fit.floods == nil }), err
 		})))
 	}
 	return all

@@ -23,8 +23,9 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	// The tests run many studies at once, whose jobs have few shards. Two turns among them all would leave most cores idle.
+	// The tests run many studies at once, whose jobs take longer to load than to run. Two turns among them all would leave most cores idle.
 	localTurns = semaphore.NewWeighted(int64(2 + runtime.GOMAXPROCS(0)/5))
+	fineTurns = localTurns
 	pooltest.Main(m)
 }
 

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
@@ -113,9 +111,7 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 	if slices.ContainsFunc(gauges, func(g sim.Gauge) bool { return g.RecordYears() == 0 }) {
 		return nil, nil
 	}
-	jobs := make([]*Job, len(gauges))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, gauge := range gauges {
+	return atOnce(ctx, len(gauges), func(ctx context.Context, i int) (*Job, error) {
 		label, seed := "record", "none"
 		if i > 0 { // another seed, or every gauge would err the same way
 			label, seed = "record_"+string(p.study.Origins[i]), string(p.study.Origins[i])
@@ -125,12 +121,8 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 			sim.RefitsOutput: {Type: contract.F64, Length: sim.RecordMarks, Reduce: contract.Concat},
 			sim.BeyondOutput: {Type: contract.F64, Length: sim.BeyondMarks, Reduce: contract.Concat},
 		}}
-		group.Go(func() (err error) {
-			jobs[i], err = p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: gauge})})
-			return err
-		})
-	}
-	return jobs, group.Wait()
+		return p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: gauges[i]})})
+	})
 }
 
 // addRanges gives the results the doubt that comes from the length of the gauges' records.

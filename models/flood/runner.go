@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -57,9 +55,6 @@ func (l Local) Run(ctx context.Context, job *Job) error {
 	return take(root)
 }
 
-// localTurns lets one job fill the cores that another's last shards leave idle. More would only take memory.
-var localTurns = semaphore.NewWeighted(2)
-
 // rememberedRoot returns nil unless the note is whole and of this contract, both
 // of which its hash shows.
 func (j *Job) rememberedRoot() *reduce.Value {
@@ -76,10 +71,11 @@ func (j *Job) rememberedRoot() *reduce.Value {
 }
 
 func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
-	if err := localTurns.Acquire(ctx, 1); err != nil {
+	turn, err := takeTurn(ctx, job)
+	if err != nil {
 		return nil, err
 	}
-	defer localTurns.Release(1)
+	defer turn.end()
 	runner, err := job.File.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return nil, err
@@ -88,6 +84,7 @@ func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
 	if err := forget(job.KeptIn()); err != nil {
 		return nil, err
 	}
+	turn.Runner, runner.Program = runner.Program, turn
 	runner.Keep = compute.KeepIn(job.KeptIn())
 	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
 	l.Progress.tell(job, 0, "")

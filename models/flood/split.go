@@ -37,17 +37,12 @@ func (p planner) solveSplit(ctx context.Context, cells *laidCells, index int, c 
 	if !scenario.HasLevees() { // the kernel can then split the cells, from an input a quarter as large
 		split.River, task = whole.River, sim.Split
 	}
-	for _, side := range []struct {
-		label, task string
-		site        *sim.Site
-	}{{"split", task, split}, {"unsplit", sim.Probe, whole}} {
-		job, err := p.solvePilotsBy(ctx, side.task, prefix+side.label, c.site(*side.site), &scenario.Peaks, floods)
-		if err != nil {
-			return nil, err
+	return atOnce(ctx, 2, func(ctx context.Context, side int) (*Job, error) {
+		if side == 0 {
+			return p.solvePilotsBy(ctx, task, prefix+"split", c.site(*split), &scenario.Peaks, floods)
 		}
-		jobs = append(jobs, job)
-	}
-	return jobs, nil
+		return p.solvePilots(ctx, prefix+"unsplit", c.site(*whole), &scenario.Peaks, floods)
+	})
 }
 
 func withPlots(site sim.Site, more []sim.Plot) *sim.Site {

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"context"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -37,4 +38,14 @@ func (s shared[T]) once(inputs contract.Hash, work func() (T, error)) stage[T] {
 		s[inputs] = sync.OnceValues(work)
 	}
 	return s[inputs]
+}
+
+// atOnce does some work side by side, and returns the values in order. The first error ends the rest.
+func atOnce[T any](ctx context.Context, count int, work func(ctx context.Context, i int) (T, error)) ([]T, error) {
+	values := make([]T, count)
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range values {
+		group.Go(func() (err error) { values[i], err = work(ctx, i); return err })
+	}
+	return values, group.Wait()
 }

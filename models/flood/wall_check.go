@@ -1,28 +1,19 @@
 package flood
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 // A wall moves by up to a cell when it is laid on the faces. That may close a gap, or open a channel, and turn its benefit
-// round. So a few floods are solved again on cells of half the size, with the wall and without. See journal/flood-walls.md.
-
-// wallPeriods are the return periods from which those floods are chosen.
-var wallPeriods = []float64{1.5, 2.5, 5, 10, 25, 50, 100, 300, 1500, 10_000}
+// round. So some floods are solved again on cells of half the size, with the wall and without. See journal/flood-walls.md.
 
 const (
-	halvedFloods = 3
 	// The two changes may differ by these shares of the larger, of the loss of the buildings that they touch, and of the whole loss.
 	// The second is for a wall that saves on one bank about what it adds on the other.
 	ofChange, ofTouched, ofWhole = 0.2, 0.04, 0.001
@@ -30,8 +21,6 @@ const (
 	touchingShare, markedShare = 0.05, 0.1
 	// Smaller cells move a loss without any wall, by at most this factor. The change is allowed to move with it.
 	mostCellFactor = 1.5
-	// mostHalvedCells take the host about 2 GiB. A larger terrain has one scenario checked at a time.
-	mostHalvedCells = 120_000_000
 )
 
 // WallCheck says whether a change in loss that levees take part in holds on cells of half the size. A scenario has a Difference only if it does.
@@ -43,7 +32,7 @@ type WallCheck struct {
 	Topping float64 `json:"topping,omitempty"`
 }
 
-// HalvedChange is a change in the average annual loss, roughly, from a few floods on the study's cells and on halved ones.
+// HalvedChange is a change in the average annual loss, roughly, from the floods of the wallPeriods on the study's cells and on halved ones.
 type HalvedChange struct {
 	Breached  bool    `json:"breached,omitempty"`
 	Whole     float64 `json:"whole"`
@@ -76,199 +65,100 @@ type wallTrial struct {
 	jobs  []*Job
 }
 
-// A wallChecker checks the change from the first of a pair of scenarios to the second.
-// Its planner has the study on the solver's cells, and asRead has it on the terrain's.
-type wallChecker struct {
-	planner
-	*wallTrial
-	asRead *study.Study
-	pair   [2]int
-	priced [2]*damage.Portfolio // of each, once it is known
-}
-
 // startWallChecks checks each scenario that has levees, or is compared with one that has.
-func (p planner) startWallChecks(ctx context.Context, group *errgroup.Group, cells *laidCells, bases []stage[basis]) []stage[wallTrial] {
-	scenarios := cells.asRead.Scenarios
-	trials := slices.Repeat([]stage[wallTrial]{known(wallTrial{})}, len(scenarios))
-	if cells.size == nil {
-		return trials
-	}
-	turns := semaphore.NewWeighted(int64(max(mostHalvedCells/8/p.study.Frame.Cells(), 1)))
-	for i := 1; i < len(scenarios); i++ {
+func (p planner) startWallChecks(ctx context.Context, group *errgroup.Group, cells *laidCells, comparers []comparer, sorted stage[calmRows]) []stage[wallTrial] {
+	scenarios, solver := cells.asRead.Scenarios, newWallSolver(p, cells)
+	trials, floods := slices.Repeat([]stage[wallTrial]{known(wallTrial{})}, len(scenarios)), solver.stages(ctx, comparers)
+	for i := 1; i < len(scenarios) && cells.size != nil; i++ {
 		if against := scenarios[i].Against; scenarios[i].HasLevees() || scenarios[against].HasLevees() {
+			before, after := start(group, floods[against]), start(group, floods[i])
 			trials[i] = start(group, func() (wallTrial, error) {
-				if err := turns.Acquire(ctx, 1); err != nil {
+				c := wallChecker{wallSolver: solver, pair: [2]int{against, i}}
+				found, err := sorted()
+				for side, solving := range [...]stage[wallFloods]{before, after} {
+					if err == nil {
+						c.floods[side], err = solving()
+						c.priced[side] = &(&LeftOut{Rows: found.wet}).outOf(scenarios[c.pair[side]]).Portfolio
+					}
+				}
+				if err != nil {
 					return wallTrial{}, err
 				}
-				defer turns.Release(1)
-				c := wallChecker{planner: p, wallTrial: new(wallTrial), asRead: cells.asRead, pair: [2]int{against, i}}
-				err := c.run(ctx, [2]stage[basis]{bases[against], bases[i]})
-				return *c.wallTrial, err
+				return c.check(ctx)
 			})
 		}
 	}
 	return trials
 }
 
-func (c wallChecker) run(ctx context.Context, bases [2]stage[basis]) error {
-	kinds := []sim.ReferenceKind{sim.Likeliest}
-	if len(c.study.Reaches) > 0 {
-		kinds = append(kinds, sim.Breached)
-	}
-	var all, chosen sim.Pilots
-	for _, kind := range kinds {
-		for _, period := range wallPeriods {
-			all = append(all, sim.Pilot{Reference: sim.Reference{Period: period, Kind: kind}})
-		}
-	}
-	jobs, err := c.solve(ctx, "whole", all, func(i int) sim.Site { return c.study.Scenarios[i].Site })
-	for side, preparing := range bases {
-		b, unprepared := preparing()
-		if err = cmp.Or(err, unprepared); err != nil {
-			return err
-		}
-		c.priced[side] = &b.scenario.Portfolio
-	}
-	whole, samples := c.price(jobs), make([][]sample, len(kinds))
-	for k := range kinds {
-		first := k * len(wallPeriods)
-		for _, s := range typicalFloods(whole[first:][:len(wallPeriods)]) {
-			s.whole, s.halved = first+s.whole, len(chosen)
-			samples[k], chosen = append(samples[k], s), append(chosen, all[s.whole])
-		}
-	}
-	if c.check = (&WallCheck{Holds: true}); len(chosen) == 0 { // no flood does damage in either
-		return nil
-	}
-	if jobs, err = c.solve(ctx, "halved", chosen, c.halve); err != nil {
-		return err
-	}
-	halved := c.price(jobs)
-	for k, kind := range kinds {
-		change := compareChanges(average(whole, samples[k], func(s sample) int { return s.whole }), average(halved, samples[k], func(s sample) int { return s.halved }))
-		change.Breached = kind == sim.Breached
-		c.check.Floods, c.check.Holds = append(c.check.Floods, change), c.check.Holds && change.holds()
-	}
-	for side := 0; side < len(c.pair) && c.check.Holds && err == nil; side++ {
-		err = c.checkTopping(ctx, side, whole[:len(wallPeriods)])
-	}
-	return err
+// A wallChecker checks the change from the first of a pair of scenarios to the second.
+type wallChecker struct {
+	wallSolver
+	pair   [2]int
+	floods [2]wallFloods
+	priced [2]*damage.Portfolio
 }
 
-// halve returns a scenario's site on cells of half the size. If those would need a far larger machine than the study, it has a sub-grid.
-func (c wallChecker) halve(index int) sim.Site {
-	scenario := &c.asRead.Scenarios[index]
-	site, size := c.asRead.Halved(scenario), c.study.Subgrid
-	room := min(max(subgrid.PilotBytes, 2*subgrid.Bytes(&scenario.Site.River, size)), study.MostFloodBytes)
-	site.River.Settings.Tuning = c.study.Scenarios[index].Site.River.Settings.Tuning
-	if least := subgrid.Smallest(&site.River, room); least > size {
-		size, site.River.Settings.Tuning = least, subgrid.Untuned(least).Tuning
+func (c wallChecker) check(ctx context.Context) (wallTrial, error) {
+	check, jobs := WallCheck{Holds: true}, slices.Concat(c.floods[0].jobs, c.floods[1].jobs)
+	whole, halved := c.price(onWhole), c.price(onHalved)
+	for first := 0; first < len(whole); first += len(wallPeriods) {
+		var change HalvedChange
+		if mean := average(whole[first:]); total(mean[0])+total(mean[1]) > 0 { // or else the study has no change to check
+			change = compareChanges(mean, average(halved[first:]))
+		}
+		change.Breached = first > 0
+		check.Floods, check.Holds = append(check.Floods, change), check.Holds && change.holds()
 	}
-	return subgrid.New(&site.River, size).Site(site)
+	if !check.Holds {
+		return wallTrial{&check, jobs}, nil
+	}
+	searches, err := atOnce(ctx, len(c.pair), func(ctx context.Context, side int) (toppingSearch, error) {
+		return c.checkTopping(ctx, side, whole[:len(wallPeriods)], check.Floods[0].Whole)
+	})
+	for _, search := range searches {
+		check.Topping, jobs = check.Topping+search.moved, append(jobs, search.jobs...)
+	}
+	return wallTrial{&check, jobs}, err
 }
 
-var sideSuffixes = [...]string{"_before", "_after"}
-
-// solve runs some floods in both scenarios.
-func (c wallChecker) solve(ctx context.Context, label string, floods sim.Pilots, siteOf func(scenario int) sim.Site) ([]*Job, error) {
-	jobs := make([]*Job, 2)
-	group, ctx := errgroup.WithContext(ctx)
-	for side, suffix := range sideSuffixes {
-		site, floods := siteOf(c.pair[side]), slices.Clone(floods) // in turn, since halving takes much memory
-		for i := range floods {
-			floods[i].Tuning = site.River.Settings.Tuning
+// price returns the losses in each flood on one size of cell.
+func (c wallChecker) price(size int) []lossPair {
+	losses := make([]lossPair, len(c.floods[0].bySize[size]))
+	for side, portfolio := range c.priced {
+		for row, flood := range c.floods[side].bySize[size] {
+			losses[row][side] = lossesIn(flood, portfolio)
 		}
-		group.Go(func() (err error) {
-			jobs[side], err = c.solvePilots(ctx, c.study.Scenarios[c.pair[1]].Name+"-"+label+suffix, &site, &c.study.Scenarios[c.pair[side]].Peaks, floods)
-			return err
-		})
 	}
-	err := group.Wait()
-	c.jobs = append(c.jobs, jobs...)
-	return jobs, err
+	return losses
+}
+
+// average takes the floods of the wallPeriods, and any more after them.
+func average(floods []lossPair) (mean lossPair) {
+	chances := make([]solved, len(wallPeriods))
+	for i, period := range wallPeriods {
+		chances[i].chance = 1 / period
+	}
+	for side := range mean {
+		mean[side] = make([]float64, len(floods[0][side]))
+		for row, years := range sharesOfYears(chances, func(flood solved) float64 { return flood.chance }) {
+			for building, loss := range floods[row][side] {
+				mean[side][building] += float64(years * loss)
+			}
+		}
+	}
+	return mean
 }
 
 // lossPair is each building's rough loss in the first of two scenarios and in the second.
 type lossPair [2][]float64
 
-// price returns the losses in each flood of a pair of jobs.
-func (c wallChecker) price(jobs []*Job) []lossPair {
-	losses := make([]lossPair, jobs[0].File.Contract.Shards)
-	for side, job := range jobs {
-		for row, flood := range job.pilots() {
-			losses[row][side] = lossesAt(flood.depths[1:], c.priced[side])
-		}
+func lossesIn(flood solved, portfolio *damage.Portfolio) []float64 {
+	losses := make([]float64, len(portfolio.Buildings))
+	for i := range losses {
+		losses[i] = roughBuildingLoss(flood.depths[1+i], i, portfolio) / cents
 	}
 	return losses
-}
-
-func lossesAt(depths []float64, portfolio *damage.Portfolio) []float64 {
-	losses := make([]float64, len(depths))
-	for i, depth := range depths {
-		losses[i] = roughBuildingLoss(depth, i, portfolio) / cents
-	}
-	return losses
-}
-
-// A sample is a flood that stands for a share of the years. It has a row among those on whole cells, and one among those on halved cells.
-type sample struct {
-	whole, halved int
-	years         float64
-}
-
-// typicalFloods chooses among those of the wallPeriods. Each stands for an equal part of the
-// first scenario's loss and of the change together, since small cells may find a change where these have none.
-func typicalFloods(floods []lossPair) (chosen []sample) {
-	chances := make([]solved, len(floods))
-	for i, period := range wallPeriods {
-		chances[i].chance = 1 / period
-	}
-	years := sharesOfYears(chances, func(flood solved) float64 { return flood.chance })
-	parts, changes := make([]float64, len(floods)), make([]float64, len(floods))
-	for i, flood := range floods {
-		for building, before := range flood[0] {
-			parts[i], changes[i] = parts[i]+float64(years[i]*before), changes[i]+float64(years[i]*math.Abs(flood[1][building]-before))
-		}
-	}
-	loss, change := total(parts), total(changes)
-	if loss+change == 0 {
-		return nil
-	}
-	for i := range parts {
-		parts[i] = parts[i]/cmp.Or(loss, 1) + changes[i]/cmp.Or(change, 1)
-	}
-	for _, i := range equalParts(parts, halvedFloods) {
-		if len(chosen) == 0 || chosen[len(chosen)-1].whole != i {
-			chosen = append(chosen, sample{whole: i})
-		}
-		chosen[len(chosen)-1].years += years[i] * total(parts) / (halvedFloods * parts[i])
-	}
-	return chosen
-}
-
-// equalParts returns the floods at the middles of some equal shares of their parts' sum.
-func equalParts(parts []float64, count int) (rungs []int) {
-	whole, rung, reached := total(parts), 0, parts[0]
-	for i := range count {
-		for rung+1 < len(parts) && reached < whole*float64(2*i+1)/float64(2*count) {
-			rung++
-			reached += parts[rung]
-		}
-		rungs = append(rungs, rung)
-	}
-	return rungs
-}
-
-func average(floods []lossPair, samples []sample, row func(sample) int) (mean lossPair) {
-	for side := range mean {
-		mean[side] = make([]float64, len(floods[0][side]))
-		for _, s := range samples {
-			for building, loss := range floods[row(s)][side] {
-				mean[side][building] += float64(s.years * loss)
-			}
-		}
-	}
-	return mean
 }
 
 // compareChanges takes the buildings' average losses on two sizes of cell.
@@ -279,13 +169,13 @@ func compareChanges(whole, halved lossPair) HalvedChange {
 		scale = min(max(c.loss/loss, 1/mostCellFactor), mostCellFactor)
 	}
 	for building, before := range whole[0] {
-		onWhole, onHalved := whole[1][building]-before, float64(scale*(halved[1][building]-halved[0][building]))
-		c.Whole, c.Halved = c.Whole+onWhole, c.Halved+onHalved
-		larger := max(math.Abs(onWhole), math.Abs(onHalved))
+		byWhole, byHalved := whole[1][building]-before, float64(scale*(halved[1][building]-halved[0][building]))
+		c.Whole, c.Halved = c.Whole+byWhole, c.Halved+byHalved
+		larger := max(math.Abs(byWhole), math.Abs(byHalved))
 		if touched += min(before, larger/touchingShare); larger > markedShare*before {
 			marked += larger
 		}
-		if apart := math.Abs(onHalved - onWhole); 2*apart > max(before, whole[1][building]) {
+		if apart := math.Abs(byHalved - byWhole); 2*apart > max(before, whole[1][building]) {
 			reversed += apart
 		}
 	}

@@ -6,16 +6,15 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
 // A wall saves all until it is topped, and nothing after. Floods on each side of that agree on any cells, though the
-// first flood to top it may be another on each. So that one is looked for, by halving the return periods around it.
+// first flood to top it may be another on each. So that one is looked for, by dividing the return periods around it.
 const (
-	// toppingSteps find its period to within about 3%.
-	toppingSteps = 7
+	// toppingSteps, each of which solves toppingFloods at once, find its period to within about 3%.
+	toppingSteps, toppingFloods = 2, 5
 	// leastTopping is the share of a change that the floods which top a wall must take back, for the search to be worth its floods.
 	leastTopping = 0.02
 )
@@ -47,48 +46,60 @@ func costliestTopping(floods []lossPair, side int) (costliest topping) {
 	return costliest
 }
 
-// checkTopping adds to the check's Topping that of one of the pair's levees.
-func (c wallChecker) checkTopping(ctx context.Context, side int, floods []lossPair) error {
-	index, t := c.pair[side], costliestTopping(floods, side)
-	if !c.asRead.Scenarios[index].HasLevees() || t.yearlyLoss() <= leastTopping*math.Abs(c.check.Floods[0].Whole) {
-		return nil
-	}
-	var chances [2]float64
-	var jobs [2][]*Job
-	group, ctx := errgroup.WithContext(ctx)
-	for i, site := range [...]sim.Site{c.study.Scenarios[index].Site, c.halve(index)} {
-		label := c.study.Scenarios[c.pair[1]].Name + [...]string{"-whole", "-halved"}[i] + sideSuffixes[side]
-		group.Go(func() (err error) {
-			chances[i], jobs[i], err = c.findTopping(ctx, label, side, holding(site), t)
-			return err
-		})
-	}
-	err := group.Wait()
-	c.jobs = slices.Concat(c.jobs, jobs[0], jobs[1])
-	c.check.Topping += float64(t.leap() * math.Abs(chances[1]-chances[0]))
-	return err
+// A toppingSearch has how far the smaller cells move a change by one scenario's topping, and the jobs that found it.
+type toppingSearch struct {
+	moved float64
+	jobs  []*Job
 }
 
-// findTopping returns its chance in a year, on one of a scenario's sites.
-func (c wallChecker) findTopping(ctx context.Context, label string, side int, site *sim.Site, t topping) (chance float64, jobs []*Job, err error) {
-	const leeway = 3 // times rarer or commoner than on whole cells
-	scenario := &c.study.Scenarios[c.pair[side]]
-	spared, topped := max(wallPeriods[t.after]/leeway, 1/yearlyChance), leeway*wallPeriods[t.after+1]
-	for step := range toppingSteps {
-		period := math.Sqrt(spared * topped)
-		job, err := c.solvePilots(ctx, fmt.Sprint(label, 1+step), site, &scenario.Peaks, sim.Pilots{{Reference: sim.Reference{Period: period}, Tuning: site.River.Settings.Tuning}})
-		if err != nil {
-			return 0, nil, err
-		}
-		losses, loss := lossesAt(job.pilots()[0].depths[1:], c.priced[side]), 0.0
+// checkTopping is for the levees of one of the pair. It takes the floods of the wallPeriods on whole cells, and the change that they give.
+func (c wallChecker) checkTopping(ctx context.Context, side int, floods []lossPair, change float64) (toppingSearch, error) {
+	index, t := c.pair[side], costliestTopping(floods, side)
+	if !c.asRead.Scenarios[index].HasLevees() || t.yearlyLoss() <= leastTopping*math.Abs(change) {
+		return toppingSearch{}, nil
+	}
+	var chances [2]float64
+	jobs, err := atOnce(ctx, len(chances), func(ctx context.Context, size int) (jobs []*Job, err error) {
+		err = c.withSite(ctx, index, size, func(site sim.Site) (err error) {
+			chances[size], jobs, err = c.findTopping(ctx, side, size, holding(site), t)
+			return err
+		})
+		return jobs, err
+	})
+	return toppingSearch{float64(t.leap() * math.Abs(chances[onHalved]-chances[onWhole])), slices.Concat(jobs...)}, err
+}
+
+// findTopping returns its chance in a year, on a scenario's site with one size of cell.
+func (c wallChecker) findTopping(ctx context.Context, side, size int, site *sim.Site, t topping) (chance float64, jobs []*Job, err error) {
+	const beyond = 3 // times rarer than the last of the wallPeriods
+	isTopped := func(flood solved) bool {
+		losses, loss := lossesIn(flood, c.priced[side]), 0.0
 		for _, building := range t.buildings {
 			loss += losses[building]
 		}
-		if jobs = append(jobs, job); 2*loss < t.without[0] {
-			spared = period
-		} else {
-			topped = period
-		}
+		return 2*loss >= t.without[0]
 	}
-	return 1 / math.Sqrt(spared*topped), jobs, nil
+	// The periods are those of the floods, with one more at each end.
+	periods := slices.Concat([]float64{1 / yearlyChance}, wallPeriods, []float64{beyond * slices.Max(wallPeriods)})
+	floods := c.floods[side].bySize[size][:len(wallPeriods)]
+	label := c.study.Scenarios[c.pair[1]].Name + sizeLabels[size] + [...]string{"_before", "_after"}[side]
+	for step := 0; ; step++ {
+		first := slices.IndexFunc(floods, isTopped)
+		if first < 0 {
+			first = len(floods)
+		}
+		spared, topped := periods[first], periods[first+1]
+		if step == toppingSteps {
+			return 1 / math.Sqrt(spared*topped), jobs, nil
+		}
+		periods = nil
+		for part := range toppingFloods + 2 {
+			periods = append(periods, spared*portable.Pow(topped/spared, float64(part)/(toppingFloods+1)))
+		}
+		job, err := c.solvePilots(ctx, fmt.Sprint(label, 1+step), site, &c.study.Scenarios[c.pair[side]].Peaks, floodsOfPeriods(site, periods[1:][:toppingFloods]))
+		if err != nil {
+			return 0, nil, err
+		}
+		floods, jobs = job.pilots(), append(jobs, job)
+	}
 }
