@@ -146,7 +146,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, years }), t.TempDir(), nil)
 	}
 	fast, full := inMode("fast", 100_000).Scenarios[0], inMode("full", 1024).Scenarios[0]
-	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	if len(full.Jobs) != 5 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {

@@ -96,13 +96,13 @@ func TestTheRoundsOfFullModeSolveEachYearOnce(t *testing.T) {
 	dir, site := t.TempDir(), brook.Leveed().Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
 	rounds := run(t, load(t, site, func(f *study.File) { f.Years, f.Precision = 0, 0.05 }), dir, nil)
 	whole := run(t, load(t, site, study.WithYears(int64(rounds.Years))), dir, nil)
-	shards := uint64(0)
+	shards, last := uint64(0), JobRecord{}
 	for _, job := range rounds.Scenarios[0].Jobs {
-		if strings.HasPrefix(job.Label, "baseline-years") {
-			shards += job.Shards
+		if strings.HasPrefix(job.Label, "baseline-floods") {
+			shards, last = shards+job.Shards, job
 		}
 	}
-	if last := rounds.Scenarios[0].YearsJob(); shards*rounds.Study.YearsPerShard != rounds.Years || last.Shards == shards {
+	if shards*rounds.Study.YearsPerShard != rounds.Years || last.Shards == shards {
 		t.Errorf("%d years took %d shards, of which the last round has %d", rounds.Years, shards, last.Shards)
 	}
 	for i, want := range whole.Scenarios {
