@@ -7,20 +7,29 @@ import (
 )
 
 // A steady flood that has just topped a bank may take days to fill the land behind it, long after its river has settled.
-// Every step of those days moves the whole river. So while the water rises as it did before, the flood skips ahead: each
-// cell gains what it would have at that rate. The steps that follow put right what is left. See journal/flood-waits.md.
+// Every step of those days moves the whole river. So while level water rises as it did before, the flood skips ahead: each
+// pool rises as a whole by what it would have. The steps that follow put right what is left. See journal/flood-waits.md.
 const (
-	// A skip stands for at most mostSkipped times settlingSeconds, and adds at most mostSkippedRise metres to a cell.
-	mostSkipped, mostSkippedRise = 6, 0.05
-	// steadyShare is the least of the rise that must have been there in the stretch before too.
-	steadyShare = 0.8
+	// A skip stands for at most mostSkipped stretches of settlingSeconds, and raises no pool by over mostSkippedRise metres.
+	mostSkipped, mostSkippedRise = 14, 0.05
+	// levelSlope is the most that a pool's surface has.
+	levelSlope = 1e-4
+	// A pool's rise is steady if it has changed by under mostFade since the stretch before.
+	// Such pools must have taken pooledShare of the water that the flood has stored.
+	mostFade, pooledShare = 0.25, 0.9
 )
 
-// creep follows a flood from one stretch of settlingSeconds to the next.
+// creep follows a flood from one stretch to the next.
 type creep struct {
-	water, rise []float32 // at the start of the last stretch, and in the one before
+	depth, rise []float32 // at the start of the last stretch, and in the one before
 	balance     Balance   // likewise at that start
 	stretches   int       // since the last skip
+}
+
+// A pool is some places whose water is one level body, and their mean rises in the last stretch and the one before.
+type pool struct {
+	places       []int32
+	rise, before float64
 }
 
 // maySkip is false with a breach or a culvert, which keep their own accounts.
@@ -29,52 +38,109 @@ func (r *River) maySkip() bool { return r.Steady && len(r.Breaches)+len(r.Culver
 // skip is called before each stretch. It leaves two of them before the most seconds.
 func (f *Flood) skip(c *creep, most float64) {
 	s := f.solver
-	if c.water == nil {
-		c.water, c.rise = make([]float32, len(s.water)), make([]float32, len(s.water))
+	if c.depth == nil {
+		c.depth, c.rise = make([]float32, len(s.depth)), make([]float32, len(s.depth))
 	}
 	stretches := min(mostSkipped, math.Floor((most-f.Seconds)/settlingSeconds)-2)
-	if c.stretches >= 2 && stretches >= 1 && f.skipBy(c, float32(stretches)) {
+	if c.stretches >= 2 && stretches >= 1 && f.skipAtMost(c, stretches) {
 		c.stretches = 0
 	}
 	for _, block := range s.reached.list() {
 		for at := int(block); at < int(block)+vec.Lanes; at++ {
-			c.water[at], c.rise[at] = s.water[at], s.water[at]-c.water[at]
+			c.depth[at], c.rise[at] = s.depth[at], s.depth[at]-c.depth[at]
 		}
 	}
 	c.balance = f.Balance
 	c.stretches++
 }
 
-// skipBy reports whether the water has risen steadily enough.
-func (f *Flood) skipBy(c *creep, stretches float32) bool {
-	s, blocks := f.solver, f.solver.reached.list()
-	steadyRise := func(at int) float32 { return positive(min(c.rise[at], s.water[at]-c.water[at])) }
-	var risen, steady, added float64
-	for _, block := range blocks {
-		for at := int(block); at < int(block)+vec.Lanes; at++ {
-			risen, steady = risen+float64(positive(s.water[at]-c.water[at])), steady+float64(steadyRise(at))
+// skipAtMost reports whether the water has risen steadily enough.
+func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
+	s, pools := f.solver, f.solver.risingPools(c)
+	var pooled, largest, itsRise float64
+	for _, p := range pools {
+		gained := 0.0
+		for _, at := range p.places {
+			gained += float64(s.waterAt(int(at), s.depth[at]) - s.waterAt(int(at), c.depth[at]))
+		}
+		if pooled += gained; gained > largest {
+			largest, itsRise = gained, p.rise
 		}
 	}
-	if !(steady > steadyShare*risen) {
+	entered := f.Entered - c.balance.Entered
+	stored := (entered - (f.Exited - c.balance.Exited)) / f.edges.area
+	if stretches = min(stretches, math.Floor(mostSkippedRise/itsRise)); largest == 0 || pooled < pooledShare*stored || stretches < 1 {
 		return false
 	}
-	for _, block := range blocks {
-		for at := int(block); at < int(block)+vec.Lanes; at++ {
-			before := s.water[at]
-			s.water[at] += min(float32(stretches*steadyRise(at)), mostSkippedRise)
-			added += float64(s.water[at] - before)
-		}
-	}
-	if s.terrain.Subgrid.Size > 0 {
-		s.findDepths(blocks)
-	}
-	// The time that has passed is that in which so much water would have come.
-	passed := added / risen
-	entered := float64(passed * (f.Entered - c.balance.Entered))
-	f.Entered, f.Exited = f.Entered+entered, f.Exited+entered-float64(added*f.edges.area)
-	f.Seconds += float64(passed * settlingSeconds)
+	f.Seconds += float64(stretches * settlingSeconds)
 	for every := f.river.Watch.Seconds; every > 0 && float64(len(f.History))*every < f.Seconds; {
 		f.watch(float64(len(f.History)) * every)
 	}
+	added := 0.0
+	for _, p := range pools {
+		added += s.raise(p.places, float32(p.riseIn(int(stretches))))
+	}
+	entered = float64(stretches * entered)
+	f.Entered, f.Exited = f.Entered+entered, f.Exited+entered-float64(added*f.edges.area)
 	return true
+}
+
+// riseIn returns that of some more stretches. One that has slowed goes on slowing, as when a pool comes up to its river.
+func (p pool) riseIn(stretches int) (metres float64) {
+	for rise := p.rise; stretches > 0; stretches-- {
+		rise = float64(rise * min(p.rise/p.before, 1))
+		metres += rise
+	}
+	return min(metres, mostSkippedRise)
+}
+
+// raise returns the water that it adds, in metres over one cell.
+func (s *solver) raise(places []int32, metres float32) (added float64) {
+	for _, at := range places {
+		before, depth := s.water[at], s.depth[at]+metres
+		s.depth[at], s.before[at], s.water[at] = depth, s.before[at]+metres, s.waterAt(int(at), depth)
+		added += float64(s.water[at] - before)
+	}
+	return added
+}
+
+// risingPools returns those that have risen steadily. Waves within one cancel in its mean.
+func (s *solver) risingPools(c *creep) (pools []pool) {
+	found := make([]bool, len(s.depth))
+	for _, block := range s.reached.list() {
+		for first := block; first < block+vec.Lanes; first++ {
+			if found[first] || s.depth[first] <= s.dry {
+				continue
+			}
+			p := pool{places: s.levelWith(first, found)}
+			for _, at := range p.places {
+				p.rise, p.before = p.rise+float64(s.depth[at]-c.depth[at]), p.before+float64(c.rise[at])
+			}
+			if math.Abs(p.rise-p.before) < mostFade*p.before {
+				p.rise, p.before = p.rise/float64(len(p.places)), p.before/float64(len(p.places))
+				pools = append(pools, p)
+			}
+		}
+	}
+	return pools
+}
+
+// levelWith returns a place and all that level water joins to it, and marks them as found.
+func (s *solver) levelWith(first int32, found []bool) []int32 {
+	places, most := []int32{first}, float32(levelSlope*s.terrain.CellSize)
+	found[first] = true
+	for i := 0; i < len(places); i++ {
+		at := int(places[i])
+		for axis, ahead := range [...]int{1, s.stride} {
+			for _, other := range [...]int{at + ahead, at - ahead} {
+				near := min(at, other)
+				face := s.faces[(near/vec.Lanes*2+axis)*faceLength+near%vec.Lanes:]
+				overNear, overFar := s.depth[near]-face[nearSill], s.depth[near+ahead]-face[farSill]
+				if !found[other] && min(overNear, overFar) > 0 && max(overNear-overFar, overFar-overNear) < most {
+					found[other], places = true, append(places, int32(other))
+				}
+			}
+		}
+	}
+	return places
 }
