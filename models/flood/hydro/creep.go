@@ -24,6 +24,7 @@ type creep struct {
 	depth, rise []float32 // at the start of the last stretch, and in the one before
 	balance     Balance   // likewise at that start
 	stretches   int       // since the last skip
+	hasSkipped  bool
 }
 
 // A pool is some places whose water is one level body, and their mean rises in the last stretch and the one before.
@@ -35,6 +36,12 @@ type pool struct {
 // maySkip is false with a breach or a culvert, which keep their own accounts.
 func (r *River) maySkip() bool { return r.Steady && len(r.Breaches)+len(r.Culverts) == 0 }
 
+// fallsBack reports whether a skip may have overfilled a pool, which is still draining.
+func (c *creep) fallsBack(f *Flood) bool {
+	const noise = 1e-4 // of the inflow
+	return c.hasSkipped && f.Filling < -noise
+}
+
 // skip is called before each stretch. It leaves two of them before the most seconds.
 func (f *Flood) skip(c *creep, most float64) {
 	s := f.solver
@@ -43,7 +50,7 @@ func (f *Flood) skip(c *creep, most float64) {
 	}
 	stretches := min(mostSkipped, math.Floor((most-f.Seconds)/settlingSeconds)-2)
 	if c.stretches >= 2 && stretches >= 1 && f.skipAtMost(c, stretches) {
-		c.stretches = 0
+		c.stretches, c.hasSkipped = 0, true
 	}
 	for _, block := range s.reached.list() {
 		for at := int(block); at < int(block)+vec.Lanes; at++ {
@@ -72,13 +79,14 @@ func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
 	if stretches = min(stretches, math.Floor(mostSkippedRise/itsRise)); largest == 0 || pooled < pooledShare*stored || stretches < 1 {
 		return false
 	}
-	f.Seconds += float64(stretches * settlingSeconds)
-	for every := f.river.Watch.Seconds; every > 0 && float64(len(f.History))*every < f.Seconds; {
-		f.watch(float64(len(f.History)) * every)
-	}
 	added := 0.0
 	for _, p := range pools {
 		added += s.raise(p.places, float32(p.riseIn(int(stretches))))
+	}
+	stretches = min(stretches, added/max(stored, pooled)) // in which so much water comes
+	f.Seconds += float64(stretches * settlingSeconds)
+	for every := f.river.Watch.Seconds; every > 0 && float64(len(f.History))*every < f.Seconds; {
+		f.watch(float64(len(f.History)) * every)
 	}
 	entered = float64(stretches * entered)
 	f.Entered, f.Exited = f.Entered+entered, f.Exited+entered-float64(added*f.edges.area)
@@ -88,7 +96,7 @@ func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
 // riseIn returns that of some more stretches. One that has slowed goes on slowing, as when a pool comes up to its river.
 func (p pool) riseIn(stretches int) (metres float64) {
 	for rise := p.rise; stretches > 0; stretches-- {
-		rise = float64(rise * min(p.rise/p.before, 1))
+		rise = max(rise-max(p.before-p.rise, 0), 0)
 		metres += rise
 	}
 	return min(metres, mostSkippedRise)

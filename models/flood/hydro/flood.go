@@ -152,7 +152,7 @@ func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, secon
 // settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	for rise := new(creep); (!f.Settled() || f.creeps()) && f.Seconds < most; {
+	for rise := new(creep); (rise.fallsBack(f) || !f.Settled() || f.creeps()) && f.Seconds < most; {
 		if f.river.maySkip() {
 			f.skip(rise, most)
 		}

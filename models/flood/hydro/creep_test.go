@@ -1,0 +1,41 @@
+package hydro_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// besideAPolder returns a river whose bank has a notch, through which a flow of 60 m³/s trickles into bumpy land for days.
+func besideAPolder(seed uint64) hydro.River {
+	const columns, rows = 12, 8
+	random, river := rand.New(rand.NewPCG(seed, 4)), flat(columns, rows, 60)
+	for cell := range river.Terrain.Bed {
+		river.Terrain.Bed[cell] = []float64{-0.06 * float64(cell%columns), 5, -2 + random.Float64()}[min(cell/columns, 2)]
+	}
+	river.Inflows = []hydro.Inflow{{Cells: []int{0}, Flow: hydro.Series{{}, {Seconds: 1800, PerSize: 1}}}}
+	river.Outlets = []hydro.Outlet{{Cell: columns - 1, Slope: 0.001}}
+	river.Steady, river.Seconds = true, 4*3600
+	const notch = 5
+	river.Terrain.Bed[columns+notch] = river.Terrain.Bed[notch] + river.Flood(60).Depth(notch) - 0.04 - 0.02*float64(seed)
+	return river
+}
+
+func TestAFloodSkipsAheadWhileItsPolderFills(t *testing.T) {
+	for seed := range uint64(6) {
+		river := besideAPolder(seed)
+		river.MostSeconds, river.Watch = 96*3600, hydro.Watch{Seconds: 600}
+		skipped := river.Flood(60)
+		river.Seconds = river.MostSeconds // and no flood skips before its least length
+		plain := river.Flood(60)
+		apart, most := farthestApart(len(river.Terrain.Bed), skipped.Depth, plain.Depth), 0.002
+		if !plain.Settled() { // its water is then an hour's rise late at most
+			most = plain.Rising
+		}
+		if !(apart < most) || 2*skipped.Steps > plain.Steps || math.Abs(skipped.Lost()) > 1e-6 || math.Abs(float64(len(skipped.History))-skipped.Seconds/600) > 1 {
+			t.Errorf("seed %d: %.4f m apart after %d steps for %d, with %+v for %+v", seed, apart, skipped.Steps, plain.Steps, skipped.Balance, plain.Balance)
+		}
+	}
+}
