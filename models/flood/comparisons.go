@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -84,9 +83,9 @@ func (p planner) comparers(ctx context.Context, cells *laidCells, floods []first
 			continue
 		}
 		firsts[inputs] = i
-		all[i].everyReach = sync.OnceValues(func() ([]*Job, error) { return solve(ctx, cells, i, comparison{alone: everyReach}) })
+		all[i].everyReach = lazy(func() ([]*Job, error) { return solve(ctx, cells, i, comparison{alone: everyReach}) })
 		for reach := range p.study.Reaches {
-			all[i].alone = append(all[i].alone, sync.OnceValues(func() ([]*Job, error) {
+			all[i].alone = append(all[i].alone, lazy(func() ([]*Job, error) {
 				worst, err := floods[i].worst()
 				if err != nil {
 					return nil, err

@@ -90,7 +90,7 @@ func TestAStudyHasThreeRoundsOfFloods(t *testing.T) {
 		return brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 4\nrecord_years = 30")
 	}
 	for last, site := range map[string]brook.Site{
-		"levee-halved_after2": small().Append("study.toml", scenarios+"[[scenario]]\nname = 'drier'\nflow_factor = 0.5"),
+		"levee-halved_after2": small().Append("study.toml", scenarios+"[[scenario]]\nname = 'drier'\nflow_factor = 0.5").Append("buildings.csv", barge),
 		"calm":                small().Append("buildings.csv", barge),
 		"baseline-floods":     brook.Leveed(),
 	} {

@@ -2,7 +2,7 @@ package flood
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,9 +13,25 @@ import (
 // So a step's needs are the stages that it is handed, and it waits for no others.
 type stage[T any] func() (T, error)
 
+// lazy returns a stage that begins when it is first called. Unlike [sync.OnceValues] it waits on a channel, which a test's clock can see.
+func lazy[T any](work func() (T, error)) stage[T] {
+	var begun atomic.Bool
+	var value T
+	var err error
+	done := make(chan struct{})
+	return func() (T, error) {
+		if !begun.Swap(true) {
+			value, err = work()
+			close(done)
+		}
+		<-done
+		return value, err
+	}
+}
+
 // start begins a stage. The group waits for it, and ends at its error.
 func start[T any](group *errgroup.Group, work func() (T, error)) stage[T] {
-	s := sync.OnceValues(work)
+	s := lazy(work)
 	group.Go(func() error { _, err := s(); return err })
 	return s
 }
@@ -35,7 +51,7 @@ type shared[T any] map[contract.Hash]stage[T]
 // once returns the stage of some inputs, which begins when it is first called.
 func (s shared[T]) once(inputs contract.Hash, work func() (T, error)) stage[T] {
 	if s[inputs] == nil {
-		s[inputs] = sync.OnceValues(work)
+		s[inputs] = lazy(work)
 	}
 	return s[inputs]
 }

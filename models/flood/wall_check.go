@@ -1,9 +1,11 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,20 +74,8 @@ func (p planner) startWallChecks(ctx context.Context, group *errgroup.Group, cel
 	for i := 1; i < len(scenarios) && cells.size != nil; i++ {
 		if against := scenarios[i].Against; scenarios[i].HasLevees() || scenarios[against].HasLevees() {
 			before, after := start(group, floods[against]), start(group, floods[i])
-			trials[i] = start(group, func() (wallTrial, error) {
-				c := wallChecker{wallSolver: solver, pair: [2]int{against, i}}
-				found, err := sorted()
-				for side, solving := range [...]stage[wallFloods]{before, after} {
-					if err == nil {
-						c.floods[side], err = solving()
-						c.priced[side] = &(&LeftOut{Rows: found.wet}).outOf(scenarios[c.pair[side]]).Portfolio
-					}
-				}
-				if err != nil {
-					return wallTrial{}, err
-				}
-				return c.check(ctx)
-			})
+			c := wallChecker{wallSolver: solver, pair: [2]int{against, i}, searched: new(sync.Map)}
+			trials[i] = start(group, func() (wallTrial, error) { return c.run(ctx, [2]stage[wallFloods]{before, after}, sorted) })
 		}
 	}
 	return trials
@@ -97,6 +87,31 @@ type wallChecker struct {
 	pair   [2]int
 	floods [2]wallFloods
 	priced [2]*damage.Portfolio
+	// searched has the jobs that have looked for a topping, by their labels and periods. Any further ones have the suffix.
+	searched *sync.Map
+	suffix   string
+}
+
+// run does not wait to learn which buildings are left out. If any are, it checks again without them, which seldom takes other floods.
+func (c wallChecker) run(ctx context.Context, solving [2]stage[wallFloods], sorted stage[calmRows]) (_ wallTrial, err error) {
+	for side, index := range c.pair {
+		if c.floods[side], err = solving[side](); err != nil {
+			return wallTrial{}, err
+		}
+		c.priced[side] = &c.study.Scenarios[index].Portfolio
+	}
+	withAll, unchecked := c.check(ctx)
+	found, err := sorted()
+	if err = cmp.Or(unchecked, err); err != nil || len(found.wet) == 0 {
+		return withAll, err
+	}
+	for side, index := range c.pair {
+		c.priced[side] = &(&LeftOut{Rows: found.wet}).outOf(c.study.Scenarios[index]).Portfolio
+	}
+	c.suffix = "_again"
+	trial, err := c.check(ctx)
+	trial.jobs = append(withAll.jobs, slices.DeleteFunc(trial.jobs, func(job *Job) bool { return slices.Contains(withAll.jobs, job) })...)
+	return trial, err
 }
 
 func (c wallChecker) check(ctx context.Context) (wallTrial, error) {

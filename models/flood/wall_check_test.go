@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -127,5 +128,18 @@ func TestAWallBehindADikeIsCheckedWithThatBreached(t *testing.T) {
 		if check.Holds != holds || len(check.Floods) != 2 || !check.Floods[0].holds() {
 			t.Errorf("with a gap of %v m, the check is %+v", gap, check)
 		}
+	}
+}
+
+func TestABuildingThatIsLeftOutHasNoSayInAWallsCheck(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	with := func(building string) *Results {
+		site := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 4").Append("study.toml", scenarios).Append("buildings.csv", building)
+		return run(t, load(t, site, nil), t.TempDir(), nil)
+	}
+	barge, none := with("barge,850,450,,HOME,0.3,900000000,1000\n"), with("")
+	if got, want := barge.Scenarios[1].Walls, none.Scenarios[1].Walls; barge.LeftOut == nil || !reflect.DeepEqual(got, want) || len(want.Floods) == 0 {
+		t.Errorf("the check is %+v, and %+v without that building", got, want)
 	}
 }

@@ -26,7 +26,7 @@ var sizeLabels = [...]string{onWhole: "-whole", onHalved: "-halved"}
 // mostHalvedCells take the host about 2 GiB. A larger terrain has one scenario halved at a time.
 const mostHalvedCells = 120_000_000
 
-// wallFloods is a scenario's, as [floodsOfPeriods] lists them, and the jobs that solved them.
+// wallFloods is a scenario's, as [floodsOfPeriods] lists them, and the jobs that solved those which its comparison lacks.
 type wallFloods struct {
 	bySize [2][]solved
 	jobs   []*Job
@@ -84,7 +84,7 @@ func (w wallSolver) solveAll(ctx context.Context, index int, comparing stage[[]*
 			floods.bySize[size], next[from] = append(floods.bySize[size], next[from][0]), next[from][1:]
 		}
 	}
-	floods.jobs = slices.Concat(own, compared)
+	floods.jobs = own
 	return floods, nil
 }
 

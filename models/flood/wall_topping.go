@@ -96,10 +96,23 @@ func (c wallChecker) findTopping(ctx context.Context, side, size int, site *sim.
 		for part := range toppingFloods + 2 {
 			periods = append(periods, spared*portable.Pow(topped/spared, float64(part)/(toppingFloods+1)))
 		}
-		job, err := c.solvePilots(ctx, fmt.Sprint(label, 1+step), site, &c.study.Scenarios[c.pair[side]].Peaks, floodsOfPeriods(site, periods[1:][:toppingFloods]))
+		job, err := c.solveOnce(ctx, fmt.Sprint(label, 1+step), side, site, periods[1:][:toppingFloods])
 		if err != nil {
 			return 0, nil, err
 		}
 		floods, jobs = job.pilots(), append(jobs, job)
 	}
+}
+
+// solveOnce returns a job that has solved the floods of some periods.
+func (c wallChecker) solveOnce(ctx context.Context, label string, side int, site *sim.Site, periods []float64) (*Job, error) {
+	key := fmt.Sprint(label, periods)
+	if job, found := c.searched.Load(key); found {
+		return job.(*Job), nil
+	}
+	job, err := c.solvePilots(ctx, label+c.suffix, site, &c.study.Scenarios[c.pair[side]].Peaks, floodsOfPeriods(site, periods))
+	if err == nil {
+		c.searched.Store(key, job)
+	}
+	return job, err
 }

@@ -97,7 +97,7 @@ func (p planner) solveYears(ctx context.Context, b basis, suffix string, first u
 			label += fmt.Sprint(first, "_", s.Years)
 		}
 	}
-	solving, _ := b.water.jobs.LoadOrStore(label, sync.OnceValues(func() (*Job, error) {
+	solving, _ := b.water.jobs.LoadOrStore(label, lazy(func() (*Job, error) {
 		file, inputs, site := yearsFile(s, sim.Solve, first), map[string][]byte{}, &b.scenario.Site
 		file.Outputs[sim.WaterOutput] = waterOutput(len(site.River.Terrain.Bed), len(site.Draws.Reaches), s.YearsPerShard)
 		marks, err := addSolving(s, b.scenario, b.references(earlier.deeper), first, &file, inputs)
@@ -113,7 +113,7 @@ func (p planner) solveYears(ctx context.Context, b basis, suffix string, first u
 		}
 		return job, p.run(ctx, job)
 	}))
-	return solving.(func() (*Job, error))()
+	return solving.(stage[*Job])()
 }
 
 // yearsFile begins that of a job for the study's years from the first on.
