@@ -86,7 +86,9 @@ func TestKeptFloodsThatAreDamagedOrLostAreSolvedAgain(t *testing.T) {
 	t.Parallel()
 	s, dir := load(t, brook.Leveed(), func(f *study.File) { f.Years = 20 }), t.TempDir()
 	first := run(t, s, dir, nil)
-	file := func(label string) string { return filepath.Join(dir, jobsFolder, label, keptFolder, sim.WaterOutput, "1") }
+	file := func(label string) string {
+		return filepath.Join(dir, jobsFolder, label, keptFolder, sim.WaterOutput, "1")
+	}
 	for _, err := range []error{os.Remove(file("baseline-maps")), os.WriteFile(file("split"), nil, 0o644), os.Truncate(file("baseline-floods"), 30)} {
 		if err != nil {
 			t.Fatal(err)
