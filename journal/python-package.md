@@ -28,4 +28,6 @@ These are seconds for 2,097,152 values in rows of two, with Python's start of 0.
 
 numpy's `fromstring` took 0.16 s for those integers and 0.81 s for the floats, `loadtxt` 0.48 and 0.97 s, and `split` 0.69 and 1.14 s. We had guessed that the floats would be the worse gap, but the integers were, since each was first a text. What is left is the exact reading of 17 digits, at 0.4 µs a float. Only a binary format would remove that.
 
+A sweep's table comes as texts, and takes about 1 µs a cell: under half a second for 10,000 variants of 30 columns, and 6 s for a million stacked rows of 7.
+
 Importing pandas and tqdm takes 0.5 s, so the package does that only when a frame or a bar is needed.

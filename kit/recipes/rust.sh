@@ -1,7 +1,9 @@
 # shellcheck shell=bash disable=SC2154
 # Unpacks Debian's Rust, and builds its standard library for a target of our own, on which a usize has 64 bits.
 # rust/target.json still calls the processor wasm32. Crates know WASI only by that name, and some choose a weaker hash for wasm64.
-version=$(apt-cache madison rustc-web | grep -om1 ' 1\.85\.[^ ]*' | xargs) # whose LLVM is that of clang-19
+# This release has the LLVM of clang-19.
+version=$(apt-cache madison rustc-web | grep -oP -m 1 ' \K1\.85\.\S+') ||
+  { echo "The kit needs Debian 12's rustc-web 1.85, which apt does not list. Run apt-get update." && exit 1; }
 apt-get -qq download {rustc-web,libstd-rust-web-dev,libstd-rust-web-1.85}"=$version"
 for package in *.deb; do dpkg -x "$package" unpacked; done
 mkdir -p "$built/bin" "$built/libexec" "$built/lib/rustlib/wasm64-wasi/lib"

@@ -1,6 +1,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import tidepool
@@ -38,6 +39,11 @@ def test_a_table_says_that_shards_are_missing(job_file: JobFile) -> None:
     for read in tidepool.submit_sweep(path).table, lambda: tidepool.run_sweep(path):
         with pytest.warns(tidepool.Caveat, match="missing"):
             assert read()["failed_shards"].tolist() == [0, 1]
+
+
+def test_a_list_of_quantiles_reaches_the_command_whole(job_file: JobFile) -> None:
+    with pytest.raises(tidepool.Error, match=r'invalid argument "0\.5,7\.0,0\.9"'):
+        tidepool.run_sweep(job_file(), quantiles=np.array([0.5, 7, 0.9]))
 
 
 @pytest.mark.parametrize("cell", ["007", "1.10", "1e3", "NA", "nan", "1_000", " 1", "1\n2", "٣"])

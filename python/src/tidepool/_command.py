@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -85,7 +85,10 @@ def call(words: tuple[Filename, ...], flags: dict[str, object], progress: bool, 
 
 def _spell(flags: dict[str, object]) -> Iterator[str]:
     for name, given in flags.items():
-        for value in given if isinstance(given, list | tuple) else [given]:
+        values = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
+        if name == "quantiles" and given is not None:  # of which the command would take only the last
+            values = [",".join(map(str, values))]
+        for value in values:
             if value is not None:
                 yield f"--{name.replace('_', '-')}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
 

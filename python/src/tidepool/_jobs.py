@@ -34,10 +34,10 @@ class Job:
         """Return all outputs or one, without waiting. They are provisional while the job runs."""
         return Result(call(("outputs", self.id), {"name": name}, False, decode_job))
 
-    def tables(self) -> dict[str, pd.DataFrame]:
-        """Return each output as `outputs --tables` shows it, with means, their errors and quantiles worked out."""
+    def tables(self, **flags: object) -> dict[str, pd.DataFrame]:
+        """Return each output as `outputs --tables` shows it, with means and their errors, and a histogram's `quantiles`, worked out."""
         with tempfile.TemporaryDirectory() as folder:
-            saved = command("outputs", self.id, tables=folder)
+            saved = command("outputs", self.id, tables=folder, progress=False, **flags)
             frames = {Path(path).stem: _read_table(Path(path)) for path in saved["files"] or []}
         for frame in frames.values():
             frame.attrs["caveats"] = caveats_of(saved)

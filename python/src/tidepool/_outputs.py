@@ -22,12 +22,6 @@ _KEPT_FILES = re.compile(rb'\[\["[0-9a-f]{64}"')
 _DIGITS_THAT_FIT = 18  # in an int64, whatever they are
 
 
-def exact(integers: Array) -> Array:
-    """Return int64 if no sum of these can wrap, which numpy would not report, and otherwise Python's own integers."""
-    # The limit is half of the true one, which leaves room for the rounding of this sum.
-    return integers.astype(np.int64 if np.abs(integers.astype(np.float64)).sum() < 2.0**62 else object, copy=False)
-
-
 def decode_job(text: bytes) -> Json:
     """Read a job's JSON, with an array for each output. Kept files have only a hash there, and are left out.
 
@@ -53,16 +47,17 @@ def _array(rows: bytes) -> Array:
     cells = rows.translate(None, b'[]"')
     if not cells:
         return np.empty((0, 0))
-    values = _integers(cells) if rows.startswith(b'[["') else np.fromstring(cells, np.float64, sep=",")
+    values = read_integers(cells) if rows.startswith(b'[["') else np.fromstring(cells, np.float64, sep=",")
     return values.reshape(rows.count(b"[") - 1, rows.count(b",", 0, rows.index(b"]")) + 1)
 
 
-def _integers(cells: bytes) -> Array:
+def read_integers(cells: bytes) -> Array:
+    """Read integers between commas. They are int64 if no sum of them can wrap, which numpy would not report, and otherwise Python's own."""
     commas = np.flatnonzero(np.frombuffer(cells, np.uint8) == ord(","))
     longest = np.diff(commas, prepend=-1, append=len(cells)).max() - 1
-    if longest <= _DIGITS_THAT_FIT:
-        return exact(np.fromstring(cells, np.int64, sep=","))
-    return exact(np.array([int(cell) for cell in cells.split(b",")], dtype=object))
+    integers = np.fromstring(cells, np.int64, sep=",") if longest <= _DIGITS_THAT_FIT else np.array(list(map(int, cells.split(b","))), dtype=object)
+    # The limit is half of the true one, which leaves room for the rounding of this sum.
+    return integers.astype(np.int64 if np.abs(integers.astype(np.float64)).sum() < 2.0**62 else object, copy=False)
 
 
 def caveats_of(job: Json) -> list[str]:

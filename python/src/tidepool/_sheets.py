@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ._outputs import Array, exact
+from ._outputs import Array, read_integers
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -33,9 +33,8 @@ def frame_of(header: Sequence[str], rows: Sequence[Sequence[str]], texts: Collec
 def _numbers(cells: list[str]) -> Array | None:
     """An empty cell is a number that is not known. That is None among integers, since a NaN would round them to floats."""
     lines = "\n".join(cells) + "\n"
-    if lines.count("\n") > max(len(cells), 1) or not _NUMBERS.fullmatch(lines):
+    if lines.count("\n") > max(len(cells), 1):
         return None
-    if not any(cells) or not _INTEGERS.fullmatch(lines):
-        return np.array([float(cell or "nan") for cell in cells])
-    integers = np.array([int(cell) if cell else None for cell in cells], dtype=object)
-    return exact(integers) if all(cells) else integers
+    if any(cells) and _INTEGERS.fullmatch(lines):
+        return read_integers(",".join(cells).encode()) if all(cells) else np.array([int(cell) if cell else None for cell in cells], dtype=object)
+    return np.array([float(cell or "nan") for cell in cells]) if _NUMBERS.fullmatch(lines) else None
