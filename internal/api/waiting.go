@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // A client that waits for a job hears of its end at once, since the ledger wakes its request. All else that it gets
@@ -114,12 +115,20 @@ func (s *server) awaitEnd(c *call, asked time.Duration) error {
 				break
 			}
 			defer c.showLifeWhileHeld(hold)()
-			timeout, longer = time.After(longer), 0
+			timeout, longer = time.After(inRound(longer)), 0
 		case <-c.Context().Done():
 			return c.Context().Err()
 		}
 	}
 	return s.admit(c) // meanwhile this node may have been deposed, or the pool halted
+}
+
+// inRound shortens a long hold so that many end together. They then share one wake-up, one round of heartbeats and one opinion.
+func inRound(hold time.Duration) time.Duration {
+	if hold < 2*heldLifeInterval {
+		return hold
+	}
+	return wait.NextRound(heldLifeInterval) + (hold - heldLifeInterval).Truncate(heldLifeInterval)
 }
 
 // glance returns what tells of a job's or a set's next change, and what its answer costs in reports. That is none if there is nothing to wait for.
