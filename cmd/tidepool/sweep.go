@@ -98,7 +98,12 @@ func newSweepTableCommand() *cobra.Command {
 				err = table.check(terms)
 			}
 			if err == nil && !wait {
-				err = fetchEach(cmd.Context(), variants, pool.PartialOutputs)
+				err = fetchEach(cmd.Context(), variants, func(ctx context.Context, job client.Job) (client.Job, error) {
+					if job.Runs == 0 && job.Progress() == 0 { // as most of a large sweep's are at first
+						return job, nil
+					}
+					return pool.PartialOutputs(ctx, job.ID)
+				})
 			}
 			if err != nil {
 				return err
@@ -129,13 +134,13 @@ func throughOutages(cmd *cobra.Command, waits bool, call func() error) error {
 	}
 }
 
-// fetchEach replaces the job of each variant with what fetch gives for its id.
-func fetchEach(parent context.Context, variants []client.Variant, fetch func(ctx context.Context, id string) (client.Job, error)) error {
+// fetchEach replaces the job of each variant with what fetch gives for it.
+func fetchEach(parent context.Context, variants []client.Variant, fetch func(context.Context, client.Job) (client.Job, error)) error {
 	const atOnce = 8 // which hides the way to the pool, and leaves other analysts their turns
 	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(atOnce)
 	for i := 0; i < len(variants) && ctx.Err() == nil; i++ {
-		group.Go(func() (err error) { variants[i].Job, err = fetch(ctx, variants[i].ID); return err })
+		group.Go(func() (err error) { variants[i].Job, err = fetch(ctx, variants[i].Job); return err })
 	}
 	return cmp.Or(group.Wait(), parent.Err())
 }
@@ -151,7 +156,7 @@ func waitForSweep(cmd *cobra.Command, pool *client.Client, id string, variants [
 			return nil, err
 		}
 		listed := slices.Clone(variants)
-		err = fetchEach(cmd.Context(), variants, func(ctx context.Context, id string) (client.Job, error) { return pool.Wait(ctx, id, nil) })
+		err = fetchEach(cmd.Context(), variants, func(ctx context.Context, job client.Job) (client.Job, error) { return pool.Wait(ctx, job.ID, nil) })
 		if err != nil || slices.EqualFunc(listed, variants, func(a, b client.Variant) bool { return a.State == b.State }) {
 			return variants, err
 		}
