@@ -142,6 +142,7 @@ func (book *jobBook) uncache(j *Job) {
 	book.absent.add(j.listed.shares, +1)
 	book.cached--
 	delete(book.jobsByID, j.ID())
+	delete(book.unread, j.ID())
 	delete(book.jobsBySerial, j.Serial())
 	delete(book.jobsByKey, submissionKey{j.record.Order.Analyst, j.record.Order.Key})
 	for _, id := range j.directSources() {

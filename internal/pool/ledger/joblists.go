@@ -215,6 +215,9 @@ func sortBySerial(jobs []*Job) {
 
 // readersOf returns the jobs that name one as a source, in order of submission.
 func (book *jobBook) readersOf(j *Job) []*Job {
+	if book.unread[j.ID()] {
+		return nil
+	}
 	return book.withResting(book.readersAtHand[j.ID()], withNumbers(listKey(readerList), j.ID()))
 }
 

@@ -26,6 +26,8 @@ type jobBook struct {
 	// These have only a part of the answer: use [jobBook.readersOf] and [jobBook.twinsOf].
 	readersAtHand map[uint64][]*Job
 	twinsAtHand   map[contract.Hash][]*Job
+	// unread has the ids of jobs in memory that no job has named as a source since they were made, so that none need be sought in the store.
+	unread map[uint64]bool
 
 	remembered []*Job // those that still have their votes, but for some that rest
 	open       []*Job // those that are running or screened
@@ -60,7 +62,7 @@ type jobBook struct {
 func newJobBook(c *clerk) jobBook {
 	return jobBook{
 		clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
-		jobsBySerial: map[uint64]*Job{}, counts: JobCounts{InState: map[schema.State]int{}},
+		jobsBySerial: map[uint64]*Job{}, unread: map[uint64]bool{}, counts: JobCounts{InState: map[schema.State]int{}},
 		setsByID: map[uint64]*Set{}, setsByKey: map[setKey][]*Set{}, readersAtHand: map[uint64][]*Job{}, twinsAtHand: map[contract.Hash][]*Job{},
 	}
 }
@@ -117,6 +119,9 @@ func (j *Job) LogIndex() uint64 { return cmp.Or(j.record.LogIndex, j.record.Seri
 
 // indexJob adds a job that the census does not have.
 func (book *jobBook) indexJob(j *Job) {
+	if len(book.readersAtHand[j.ID()]) == 0 {
+		book.unread[j.ID()] = true
+	}
 	book.countJob(j)
 	book.holdJob(j)
 	book.indexMember(j)

@@ -46,6 +46,7 @@ func reach(from []*Job, step func(j *Job, visit func(*Job))) []*Job {
 func (book *jobBook) indexReader(j *Job) {
 	for _, id := range j.directSources() {
 		book.readersAtHand[id] = enlist(book.readersAtHand[id], j)
+		delete(book.unread, id)
 	}
 }
 
