@@ -1,40 +1,47 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // misspeltField returns a key of a body that names a field only in another case, or else "". Package json takes
-// such a key, and lets a stray "Shards" override "shards". The body must have been decoded into that type.
+// such a key, and lets a stray "Shards" override "shards". The body must be valid, and have been decoded into that type.
 func misspeltField(body json.RawMessage, into reflect.Type) string {
-	var items []json.RawMessage
-	var members map[string]json.RawMessage
-	switch into.Kind() {
-	case reflect.Pointer:
-		return misspeltField(body, into.Elem())
-	case reflect.Slice:
-		_ = json.Unmarshal(body, &items) // it fails only for a type that decodes itself, which has no fields
-	case reflect.Struct, reflect.Map:
-		_ = json.Unmarshal(body, &members)
-	default:
+	return misspeltIn(jsontext.NewDecoder(bytes.NewBuffer(body)), into)
+}
+
+// misspeltIn reads one value, unless it finds such a key.
+func misspeltIn(body *jsontext.Decoder, into reflect.Type) (key string) {
+	for into.Kind() == reflect.Pointer {
+		into = into.Elem()
 	}
-	for _, item := range items {
-		if key := misspeltField(item, into.Elem()); key != "" {
-			return key
+	isList := body.PeekKind() == '[' && into.Kind() == reflect.Slice
+	hasKeys := body.PeekKind() == '{' && (into.Kind() == reflect.Struct || into.Kind() == reflect.Map)
+	if !isList && !hasKeys {
+		_ = body.SkipValue() // a valid body gives no errors
+		return ""
+	}
+	_, _ = body.ReadToken()
+	for key == "" && !slices.Contains([]jsontext.Kind{']', '}', 0}, body.PeekKind()) {
+		if isList {
+			key = misspeltIn(body, into.Elem())
+			continue
 		}
-	}
-	for key, member := range members {
+		name, _ := body.ReadToken()
+		key = name.String()
 		if of := memberType(into, key); of != nil {
-			key = misspeltField(member, of)
-		}
-		if key != "" {
-			return key
+			key = misspeltIn(body, of)
 		}
 	}
-	return ""
+	_, _ = body.ReadToken()
+	return key
 }
 
 // fieldsByType spares each key of a body a walk through its struct.
