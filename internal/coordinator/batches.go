@@ -18,11 +18,16 @@ import (
 // That is the quickest way for a few, and ruinous for millions. So once a job has logged some, the
 // leader holds back each vote that brings a small value, until that is on a majority of disks in a
 // batch. If a batch cannot be put, its values go through the log after all.
+//
+// Many jobs at once each fill their batches slowly, though together they bring more than the log can take.
+// So while the pool is busy, batches start sooner in a job, and wait for as long as they are likely to need.
 
 // Batching has the limits for that.
 type Batching struct {
 	// A job's values are batched once it has stored AfterBytes, and if a batch then gets LeastBytes.
 	AfterBytes, LeastBytes int
+	// The pool is busy while over BusyBytes of small values come in a second. With zero it never is.
+	BusyBytes int
 	// SkipsPages leaves out a value that is a whole page's, since its fold would put it in the log anyway.
 	// Simulators leave it unset, so that their small jobs have batches.
 	SkipsPages bool
@@ -30,7 +35,7 @@ type Batching struct {
 
 // DefaultBatching returns the limits of every real pool.
 func DefaultBatching() Batching {
-	return Batching{AfterBytes: 8 << 20, LeastBytes: 32 << 10, SkipsPages: true}
+	return Batching{AfterBytes: 8 << 20, LeastBytes: 32 << 10, BusyBytes: 2 << 20, SkipsPages: true}
 }
 
 const (
@@ -40,6 +45,9 @@ const (
 	batchWait      = 250 * time.Millisecond
 	// One that is still too small to be worth a file waits up to smallWaits times as long.
 	smallWaits = 4
+	// In a busy pool, a job is batched once it has stored busyAfter batches' worth. The batches wait so that the
+	// pool has about busyPerSecond, and up to busyWait to be worth a file, or for a keeper.
+	busyAfter, busyPerSecond, busyWait = 8, 250, time.Second
 	// waitingBytes bounds the values of all batches that are not yet put. The log has its own way to slow an overload.
 	waitingBytes = 64 << 20
 )
@@ -59,12 +67,32 @@ type batched struct {
 type batches struct {
 	filling []*batch
 	bytes   int // of those, and of those being put
+	// came has the bytes of all small values in this second and the last.
+	came   [2]int
+	second time.Duration
+}
+
+// isBusy first counts in a value that has come.
+func (all *batches) isBusy(now time.Duration, bytes int, limits Batching) bool {
+	switch second := now.Truncate(time.Second); second - all.second {
+	case 0:
+	case time.Second:
+		all.came, all.second = [2]int{0, all.came[0]}, second
+	default:
+		all.came, all.second = [2]int{}, second
+	}
+	all.came[0] += bytes
+	return limits.BusyBytes > 0 && max(all.came[0], all.came[1]) > limits.BusyBytes
 }
 
 // batchValue reports whether it has taken the vote, to cast it later.
 func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
 	j, all := r.ledger.Job(vote.Job), &r.batches
-	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes {
+	after := r.config.Batching.AfterBytes
+	if all.isBusy(now, len(value), r.config.Batching) {
+		after = min(after, busyAfter*r.config.Batching.LeastBytes)
+	}
+	if after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes {
 		return false
 	}
 	if r.config.Batching.SkipsPages && r.ledger.GoesInPage(j, vote, uint64(len(value))) {
@@ -85,12 +113,18 @@ func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byt
 }
 
 func (r *ballotBox) batchingChores() (chores []*Chore) {
-	now := r.config.Uptime()
+	now, least := r.config.Uptime(), r.config.Batching.LeastBytes
+	isBusy := r.batches.isBusy(now, 0, r.config.Batching)
+	crowdWait := min(time.Duration(len(r.batches.filling))*time.Second/busyPerSecond, batchWait)
 	r.batches.filling = slices.DeleteFunc(r.batches.filling, func(b *batch) bool {
-		switch small, age := b.bytes < r.config.Batching.LeastBytes, now-b.since; {
+		small, age, lacksKeeper := b.bytes < least, now-b.since, r.keepers.chores >= mostChores
+		willFill := time.Duration(b.bytes)*busyWait >= time.Duration(least)*age
+		switch {
 		case age < b.wait && b.bytes < batchBytes, small && age < min(smallWaits*b.wait, batchWait):
 			return false
-		case small || !b.job.Open() || r.keepers.chores >= mostChores:
+		case isBusy && b.job.Open() && age < busyWait && willFill && (small || lacksKeeper || age < crowdWait && b.bytes < batchBytes):
+			return false
+		case small || !b.job.Open() || lacksKeeper:
 			r.castBatch(b, nil, nil)
 		default:
 			chores = append(chores, r.batchingChore(b))

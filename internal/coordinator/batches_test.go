@@ -135,3 +135,17 @@ func TestAJobThatIsCutShortTakesOverTheBatches(t *testing.T) {
 		t.Errorf("%d batches are left, and the damage is %v", len(b.shelf), b.damage)
 	}
 }
+
+func TestInABusyPoolABatchWaitsUntilItIsWorthAFile(t *testing.T) {
+	t.Parallel()
+	const shards, least = 600, 24 * batchColumns * contract.ValueBytes
+	for busyBytes, wantBatched := range map[int]bool{1: true, 1 << 30: false} {
+		b := newBatchRig(t, shards)
+		b.core.config.Batching = Batching{AfterBytes: 1, LeastBytes: least, BusyBytes: busyBytes}
+		b.runUntil("most were accepted", b.accepted(shards-50))
+		if logged := b.loggedValues(); logged < shards/10 != wantBatched || logged > shards/2 == wantBatched {
+			t.Errorf("if the pool is busy from %d bytes a second, %d values are in the log", busyBytes, logged)
+		}
+		b.wantSealedRight()
+	}
+}
