@@ -23,9 +23,6 @@ const (
 	flatOut, leastRate = 2, 1.0 / 8
 	// The budget is budgetShare of what it can count, so that a queue drains. It holds at most budgetSeconds' worth.
 	budgetShare, budgetSeconds = 0.95, 1
-	// What it counts while it is behind is all that it can, whatever its idle time suggests. That ceiling rises again by a factor
-	// of e in ceilingSeconds. A leader that counts under stalledRate times the plan has stalled, which says nothing of its capacity.
-	ceilingSeconds, stalledRate = 10, 1.0 / 32
 	// While it is short, blocks double in each doublingSeconds, up to mostDoublings times. That fades while votes take under spareShare
 	// of its time. It does so only in shrinkShardTimes, or the leader would be behind again before it knew, but within longestShrink seconds.
 	doublingSeconds, mostDoublings, spareShare, shrinkShardTimes, longestShrink = 3, 2, 0.5, 8, 60
@@ -40,8 +37,8 @@ type pace struct {
 	elapsed, onChecks, onAllElse, answers float64
 	// planned is the votes a second that blocks are sized for, before their doublings.
 	planned, doublings float64
-	// budget is how many more leases may be sent before no block is cut. It fills at no more than ceiling.
-	budget, ceiling float64
+	// budget is how many more leases may be sent before no block is cut.
+	budget float64
 	// stride is the time that this tick should do the work of. It grows only gradually: a late tick must not make the next one later.
 	stride float64
 	// steps counts the leases that have been looked at. The straggler check that is under way stops at stepLimit.
@@ -54,7 +51,7 @@ type pace struct {
 }
 
 func newPace(votesPerSecond float64) pace {
-	return pace{planned: votesPerSecond, budget: flatOut * votesPerSecond * budgetSeconds, ceiling: never, stepLimit: never}
+	return pace{planned: votesPerSecond, budget: flatOut * votesPerSecond * budgetSeconds, stepLimit: never}
 }
 
 // Spent says how long the leader has worked since the last call: in the last tick, and on all else.
@@ -99,11 +96,8 @@ func (p *pace) resize(seconds, shardTime float64) {
 }
 
 func (p *pace) fillBudget(seconds float64) {
-	if p.ceiling *= math.Exp(seconds / ceilingSeconds); p.behind && p.answers > stalledRate*p.planned*p.elapsed {
-		p.ceiling = p.answers / p.elapsed
-	}
 	if p.elapsed > 0 {
-		rate := budgetShare * min(p.capacity(), p.ceiling)
+		rate := budgetShare * p.capacity()
 		p.budget = max(-rate*budgetSeconds, min(p.budget+rate*seconds, rate*budgetSeconds))
 	}
 }
