@@ -207,6 +207,7 @@ func (s *server) changeWorker(c *call, change func(*ledger.Ledger) (*schema.Comm
 }
 
 // In a pool that has enrolled more than manyWorkers, an answer about all of them is reused for reuseFor.
+// It takes the lock for each of them, so beyond twice as many that time grows with the pool.
 const (
 	manyWorkers = 20_000
 	reuseFor    = time.Second
@@ -230,7 +231,8 @@ func (r *reused[T]) get(s *server, question string, work func() (T, error)) (T, 
 		return work()
 	}
 	r.mu.Lock()
-	maps.DeleteFunc(r.kept, func(_ string, old keptAnswer[T]) bool { return time.Since(old.asked) > reuseFor })
+	lasts := max(reuseFor, reuseFor*time.Duration(enrolled)/(2*manyWorkers))
+	maps.DeleteFunc(r.kept, func(_ string, old keptAnswer[T]) bool { return time.Since(old.asked) > lasts })
 	kept, known := r.kept[question]
 	if !known {
 		if r.kept == nil {

@@ -153,8 +153,10 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 }
 
-func (c *Coordinator) locked(do func()) {
-	c.stepper.do(func() {
+func (c *Coordinator) locked(do func()) { c.lockedFor(fromOthers, do) }
+
+func (c *Coordinator) lockedFor(source stepSource, do func()) {
+	c.stepper.doFrom(source, func() {
 		c.core.guard(do)
 		c.publishRevoked()
 	})

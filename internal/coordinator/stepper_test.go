@@ -80,3 +80,45 @@ func TestStepsGetMostOfTheTimeBesideACrowdOfRequestsButNotAll(t *testing.T) {
 		})
 	})
 }
+
+// The log has one step ready at a time, and others' are always waiting.
+func TestTheLogsStepsDoNotEachWaitForAllOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entries, others, storing = 1000, 64, 20 * time.Microsecond
+		s := newStepper(new(sync.Mutex))
+		ctx, stop := context.WithCancel(t.Context())
+		var all sync.WaitGroup
+		all.Go(func() { s.run(ctx) })
+		synctest.Wait()
+		taken := 0
+		for range others {
+			all.Go(func() {
+				for ctx.Err() == nil {
+					s.do(func() {
+						if taken++; ctx.Err() == nil {
+							time.Sleep(time.Millisecond)
+						}
+					})
+				}
+			})
+		}
+		began, othersTaken := time.Now(), 0
+		for range entries {
+			s.doFrom(fromLog, func() { s.logGoesOn, othersTaken = true, taken })
+			time.Sleep(storing)
+		}
+		if took := time.Since(began); took > 2*entries*storing || othersTaken < int(took/logsTurn)/2 {
+			t.Errorf("%d entries took %v, in which %d other steps were taken", entries, took, othersTaken)
+		}
+
+		// The entry that was to come never does.
+		time.Sleep(others * time.Millisecond)
+		s.do(func() {
+			if taken < othersTaken+others {
+				t.Errorf("only %d steps were taken once the log had stopped", taken-othersTaken)
+			}
+		})
+		stop()
+		all.Wait()
+	})
+}

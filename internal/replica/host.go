@@ -217,6 +217,13 @@ func (h *Host) Applied() uint64 {
 	return h.node.appliedIndex()
 }
 
+// Committed returns the index of the last entry that the machine has been given to apply.
+func (h *Host) Committed() uint64 {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.node.dispatched
+}
+
 // Status says how this member sees the group.
 func (h *Host) Status() Status {
 	status := h.node.Status()
