@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
@@ -99,18 +100,27 @@ func (d *demo) run() error {
 	}
 	d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has more floods, and %s years. "+
 		"Its data is a teaching example, not Muncie's real risk.", len(d.result.Scenarios[0].Floods), count(demoYears), count(fullYears))
-	for _, job := range d.result.Jobs() {
-		d.say("replaying %s from its export, with the pool stopped", job.Label)
-		bar := cli.NewProgress(d.cmd.ErrOrStderr(), job.Label)
-		hash, err := replay.File(d.cmd.Context(), d.exportPath(job), sandbox.DefaultEngine, func(done uint64) { bar.Set(done, job.Shards, "") })
-		bar.Close()
+	return d.replay(d.result.Jobs())
+}
+
+func (d *demo) replay(jobs []flood.JobRecord) error {
+	d.say("replaying all %d jobs from their exports, with the pool stopped", len(jobs))
+	var shares []replay.Share
+	for _, job := range jobs {
+		export, err := bundle.Open(d.exportPath(job), nil)
 		if err != nil {
 			return fmt.Errorf("replaying %s: %w", job.Label, err)
 		}
-		if hash != job.ResultHash {
-			return fmt.Errorf("the pool sealed %s as %v, but it replays as %v", job.Label, job.ResultHash, hash)
+		defer export.Close()
+		if export.Seal.Result != job.ResultHash {
+			return fmt.Errorf("the pool sealed %s as %v, but its export has %v", job.Label, job.ResultHash, export.Seal.Result)
 		}
-		d.result.ResultHash, d.result.ReplayHash = job.ResultHash, hash
+		shares = append(shares, replay.Share{Export: export, Subtrees: export.Subtrees})
+		d.result.ResultHash, d.result.ReplayHash = job.ResultHash, export.Seal.Result // if every subtree matches
+	}
+	local := localFlags{engine: string(sandbox.DefaultEngine), hasChosen: true} // the kernel is no stranger's
+	if failed, err := local.recomputeTogether(d.cmd, shares); err != nil {
+		return fmt.Errorf("replaying %s: %w", jobs[failed].Label, err)
 	}
 	d.say("every job replays to the hash that the pool sealed")
 	return nil

@@ -101,7 +101,9 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 	if v.percent < 100 {
 		found.Verified, found.Seed = "sample", cmp.Or(v.seed, rand.Text())
 	}
-	for _, job := range opened.Results.Jobs() {
+	jobs := opened.Results.Jobs()
+	var shares []replay.Share
+	for _, job := range jobs {
 		export := opened.Job(job.Label)
 		subtrees := export.Subtrees
 		if found.Seed != "" {
@@ -111,13 +113,14 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 			}
 			subtrees, found.Chance = audit.Subtrees, min(found.Chance, audit.Chance(1))
 		}
-		if err := v.local.recompute(cmd, export, subtrees, 0, nil); err != nil {
-			return &proof.LinkError{Link: "outputs of job " + job.Label, Err: err}
-		}
+		shares = append(shares, replay.Share{Export: export, Subtrees: subtrees})
 		found.Shards, found.Runs = found.Shards+job.Shards, found.Runs+replay.Shards(subtrees)
 		if sealed := v.pin.provenance(export); !sealed.SealedAt.Before(found.SealedAt) {
 			found.provenance = sealed
 		}
+	}
+	if failed, err := v.local.recomputeTogether(cmd, shares); err != nil {
+		return &proof.LinkError{Link: "outputs of job " + jobs[failed].Label, Err: err}
 	}
 	return cli.Print(cmd, found, found.write)
 }

@@ -145,6 +145,19 @@ func (f *localFlags) recompute(cmd *cobra.Command, export *bundle.Export, subtre
 	return replay.Check(cmd.Context(), runner, subtrees, record)
 }
 
+// recomputeTogether checks shares of several exports under one progress bar, and says which one failed.
+func (f *localFlags) recomputeTogether(cmd *cobra.Command, shares []replay.Share) (failed int, err error) {
+	bar := cli.NewProgress(cmd.ErrOrStderr(), cmd.Name())
+	defer bar.Close()
+	return replay.Together{
+		Load: func(export *bundle.Export) (*compute.Runner, error) {
+			return f.load(jobSource{contract: export.Contract, export: export})
+		},
+		Cores:    int(f.cores),
+		Progress: func(done, total uint64) { bar.Set(done, total, "") },
+	}.Check(cmd.Context(), shares)
+}
+
 func showProgress(cmd *cobra.Command, runner *compute.Runner, before, total uint64) *cli.Progress {
 	bar := cli.NewProgress(cmd.ErrOrStderr(), cmd.Name())
 	bar.Set(before, total, "")
