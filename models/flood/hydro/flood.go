@@ -152,9 +152,13 @@ func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, secon
 // settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	for rise := new(creep); (rise.fallsBack(f) || !f.Settled() || f.creeps()) && f.Seconds < most; {
-		if f.river.maySkip() {
-			f.skip(rise, most)
+	var earlier []float32
+	for (!f.Settled() || f.creeps()) && f.Seconds < most {
+		if earlier != nil {
+			f.restUntil(min(f.Seconds+restSeconds, most-settlingSeconds), earlier)
+		}
+		if f.mayRest() {
+			earlier = append(earlier[:0], f.solver.depth...)
 		}
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
 	}
@@ -221,7 +225,7 @@ func (f *Flood) advance(end float64) {
 	f.planned = max(f.planned, next)
 	f.expectRain()
 	f.cutBands()
-	s.fastest = 0
+	s.fastest = s.leastFastest
 	for done := 0; done < steps; {
 		count := min(f.pace.pass(), steps-done)
 		if count == 0 {
