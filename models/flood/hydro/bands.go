@@ -34,11 +34,8 @@ type band struct {
 // cutBands shares the reached blocks among bands, which cover the grid.
 func (f *Flood) cutBands() {
 	s := f.solver
-	blocks := s.reached.awake(s.room(s.reached.list()))
+	blocks := s.reached.list()
 	copy(s.reached.banded, s.reached.all)
-	for i, word := range s.reached.resting {
-		s.reached.banded[i] &^= word
-	}
 	clear(s.reached.marked)
 	clear(s.reached.open)
 	f.bands = f.bands[:0]

@@ -152,13 +152,9 @@ func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, secon
 // settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	var earlier []float32
-	for (!f.Settled() || f.creeps()) && f.Seconds < most {
-		if earlier != nil {
-			f.restUntil(min(f.Seconds+restSeconds, most-settlingSeconds), earlier)
-		}
-		if f.mayRest() {
-			earlier = append(earlier[:0], f.solver.depth...)
+	for rise := new(creep); (rise.fallsBack(f) || !f.Settled() || f.creeps()) && f.Seconds < most; {
+		if f.river.maySkip() {
+			f.skip(rise, most)
 		}
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
 	}
@@ -225,7 +221,7 @@ func (f *Flood) advance(end float64) {
 	f.planned = max(f.planned, next)
 	f.expectRain()
 	f.cutBands()
-	s.fastest = s.leastFastest
+	s.fastest = 0
 	for done := 0; done < steps; {
 		count := min(f.pace.pass(), steps-done)
 		if count == 0 {

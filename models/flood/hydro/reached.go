@@ -38,11 +38,10 @@ type reached struct {
 	blocks []int32 // in order, unless stale
 	stale  bool
 
-	spread  set // the blocks whose neighbours have joined
-	marked  set // those that must be surveyed before their next step, if they have been reached
-	banded  set // those that a band steps
-	open    set // those whose faces it steps
-	resting set // those that no band steps for now; nil unless some may
+	spread set // the blocks whose neighbours have joined
+	marked set // those that must be surveyed before their next step, if they have been reached
+	banded set // those that a band steps
+	open   set // those whose faces it steps
 }
 
 func newReached(size int, lay func(block int)) reached {
@@ -101,9 +100,6 @@ func (s *solver) takeMarked(b *band) []int32 {
 			}
 			if r.banded[i]&bit == 0 {
 				r.banded[i], b.blocks = r.banded[i]|bit, append(b.blocks, int32(block))
-				if r.resting != nil {
-					r.resting[i] &^= bit
-				}
 			}
 			taken = append(taken, int32(block))
 		}

@@ -99,7 +99,6 @@ type solver struct {
 	reached      reached
 	found, taken []int32 // room for the blocks that a search finds, and for the marked ones
 	fastest      float32 // speed of a wave, in the surveys since the last whole one
-	leastFastest float32 // that of the blocks which are resting
 	waiting      float32 // the deepest water that a survey of this pass found at a closed face
 	slowest      float32 // the square of the speed down to which a face may slow its waves
 	dt           float64

@@ -58,10 +58,6 @@ func (s *solver) markChanges(blocks []int32) {
 		s.reached.marked.add(int(block))
 		s.reached.marked.add(int(block) - 1)
 		s.reached.marked.add(int(block) - s.stride)
-		if s.reached.resting != nil { // or its water would be lost in a resting neighbour
-			s.reached.marked.add(int(block) + vec.Lanes)
-			s.reached.marked.add(int(block) + s.stride)
-		}
 	}
 }
 
