@@ -44,6 +44,6 @@ A test's town behind an underpass lost 25 to 45% too much on cells of 4, and is 
 
 **Cost.** Laying out the cells takes about twice as long. On Muncie, cells of 2 miss the depths by 0.033 m where they did by 0.030, and larger ones by about as much as before.
 
-**What is left** is among [a figure's errors](../flood-errors.md), with thin water. The study prices four floods at the buildings, on the sub-grid and on the finest cells, and doubles their difference.
+**What is left** is among [a figure's errors](../flood-errors.md), with thin water. The study prices four floods at the buildings, on the sub-grid and on the finest cells, and doubles their difference. The terrain's own cells have [a fault of their own](gap-without-a-sill-passes-too-much.md) at such a gap.
 
 **Tests.** `TestANarrowOpeningPassesTheSameInAnySubgrid`, `TestOpeningsOfManyShapesPassTheSameInAnySubgrid`, `TestNoSubgridClosesAnOpening` and `TestTheErrorOfASubgridTakesInANarrowOpening`.
