@@ -109,18 +109,25 @@ func (c *Core) greet(l *Link) {
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) || !told.IsLong && l.isLong(j) {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) || !told.IsLong && l.core.reign.isLong(j) {
 		l.announceAfresh(j)
 	}
 }
 
-func (l *Link) isLong(j *ledger.Job) bool {
-	return l.core.reign.dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds()
+// An announcement is what can change of a job's news, and the last link that had been opened when all were told.
+type announcement struct {
+	timeoutMs uint64
+	isLong    bool
+	lastLink  uint64
+}
+
+func (t *tenure) isLong(j *ledger.Job) bool {
+	return t.dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds()
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {
 	r := l.core.reign
-	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), IsLong: l.isLong(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), IsLong: r.isLong(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()
@@ -131,6 +138,7 @@ func (l *Link) announceAfresh(j *ledger.Job) {
 
 func (l *Link) retire(job uint64) {
 	if l.announced[job] != nil {
+		delete(l.core.reign.announcedToAll, job)
 		delete(l.announced, job)
 		l.references.change(func() { delete(l.references.jobs, job) })
 		frame := l.frame()

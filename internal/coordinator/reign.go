@@ -48,16 +48,17 @@ func (t *tenure) over() bool { return t.reign == nil || t.reign.tenure != t }
 type reign struct {
 	ballotBox
 
-	lastReport time.Duration
-	started    bool
-	logDelay   logMeter
-	lastSweep  time.Duration
-	comparison comparison
-	watch      watch
+	announcedToAll map[uint64]announcement // by job
+	lastReport     time.Duration
+	started        bool
+	logDelay       logMeter
+	lastSweep      time.Duration
+	comparison     comparison
+	watch          watch
 }
 
 func newReign(c *Core) *reign {
-	t, r := &tenure{Core: c, term: c.log.Status().Term}, &reign{}
+	t, r := &tenure{Core: c, term: c.log.Status().Term}, &reign{announcedToAll: map[uint64]announcement{}}
 	r.tenure, r.sessionTable = t, newSessionTable(t, r.resumeUpload)
 	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger)}, sealerOf: map[uint64]*sealer{}}
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
@@ -136,6 +137,12 @@ func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
 // Keep tells the gateways of a job. They end one that they are not told of, and its agents drop their leases without a word.
 func (o outbox) Keep(job uint64) {
 	j := o.ledger.Job(job)
+	// This follows every lease, and a large pool has dozens of links.
+	news := announcement{o.dispatcher.TimeoutMs(j), o.isLong(j), o.linksOpened}
+	if o.announcedToAll[job] == news {
+		return
+	}
+	o.announcedToAll[job] = news
 	for _, l := range o.links { // a load balancer may take the agent's downloads to any of them
 		l.announce(j)
 	}
