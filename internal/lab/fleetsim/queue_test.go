@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,10 +13,12 @@ import (
 )
 
 // steadyPool has machines of unequal speeds that never fail, and shards of a second.
-func steadyPool(agents int, seed int64) *Sim {
+func steadyPool(agents int, seed int64) *Sim { return New(steadyConfig(agents, seed)) }
+
+func steadyConfig(agents int, seed int64) Config {
 	config := NewConfig(fleet.Profile{Agents: agents, Seed: seed, ShardTime: fleet.Duration{Duration: time.Second}, SpeedSigma: 0.5, Slots: []int{4}, Platforms: 4})
 	config.Warm, config.Checked = true, false
-	return New(config)
+	return config
 }
 
 func (s *Sim) sweepOf(variants int, shards uint64) []*Job {
@@ -64,6 +67,26 @@ func TestASweepStaysLevelUnderNewLeaders(t *testing.T) {
 			t.Errorf("at %v the variants have from %d to %d shards", s.now, r.LeastVariant, r.MostVariant)
 		}
 		s.FailOver()
+	}
+}
+
+// A sweep is stopped at its slowest variant, so what the others have done beyond that is lost.
+func TestASweepsSlowestVariantKeepsUpWithTheMean(t *testing.T) {
+	t.Parallel()
+	const variants = 20
+	for name, votesPerSecond := range map[string]float64{"small blocks": 30_000, "large blocks": 10} {
+		config := steadyConfig(40, 1)
+		config.Tuning.VotesPerSecond = votesPerSecond
+		s := New(config)
+		sweep := s.sweepOf(variants, 20_000)
+		for range 4 {
+			s.Run(3 * time.Minute)
+			least := slices.MinFunc(sweep, func(a, b *Job) int { return cmp.Compare(a.Accepted, b.Accepted) }).Accepted
+			if mean := s.usage().allAccepted / variants; least == 0 || float64(least) < 0.8*mean {
+				t.Errorf("with %s, at %v the slowest variant has %d shards, and the mean is %.0f", name, s.now, least, mean)
+			}
+			s.FailOver()
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func (d *Dispatcher) CheckBooks() error {
 func (d *Dispatcher) checkTurn(w *work) error {
 	line := d.queue.lineOf(w.id)
 	switch {
-	case w.hasTurn != slices.Contains(w.analyst.inTurn, w), w.hasTurn && line != nil, w.uncut.shards > 0 && !w.hasTurn && line == nil:
+	case w.isOffered != slices.Contains(w.analyst.inTurn, w), w.isOffered && !w.hasTurn, w.hasTurn && line != nil, w.uncut.shards > 0 && !w.hasTurn && line == nil:
 		return fmt.Errorf("job %d must either have its turn or wait for it", w.id)
 	case line != nil && line.first == nil && !slices.Contains(d.stirred, line):
 		return fmt.Errorf("job %d waits in a line that does not move", w.id)

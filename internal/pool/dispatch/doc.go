@@ -31,7 +31,7 @@
 //
 //   - Many jobs: queue.go has those that wait, turns.go says which are cut from, and agenda.go which a tick tends.
 //     reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
-//   - Machines that have long gone: departed.go.
+//   - Machines that have gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Sealed jobs: checks.go has blocks run once more, checkturns.go and rounds.go say which, and checkshare.go finds them time on a busy pool.

@@ -219,6 +219,8 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 type Effort struct {
 	// Jobs have their turn or have blocks out, and Tasks are their blocks that need runs.
 	Jobs, Tasks int
+	// Offered are the jobs that an offer of work may look at.
+	Offered int
 	// Samples is how many agents its draws have sampled since it began.
 	Samples uint64
 }
@@ -227,7 +229,9 @@ type Effort struct {
 func (d *Dispatcher) Effort() Effort {
 	effort := Effort{Jobs: len(d.work), Samples: d.referee.Samples()}
 	for _, w := range d.work {
-		effort.Tasks += len(w.tasks)
+		if effort.Tasks += len(w.tasks); w.isOffered {
+			effort.Offered++
+		}
 	}
 	return effort
 }

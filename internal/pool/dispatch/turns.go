@@ -81,13 +81,15 @@ func (d *Dispatcher) takePlace(w *work) {
 }
 
 // offer gives a job its turn if it has shards to cut and waits in no line, and otherwise ends its turn.
+// One that is held up keeps its turn, but no offer looks at it: a sweep that waits for room has thousands of those.
 func (d *Dispatcher) offer(w *work) {
-	hasTurn := w.uncut.shards > 0 && !w.retired && !d.queue.has(w.id)
-	if hasTurn == w.hasTurn {
+	w.hasTurn = w.uncut.shards > 0 && !w.retired && !d.queue.has(w.id)
+	isOffered := w.hasTurn && w.hasFreshWork()
+	if isOffered == w.isOffered {
 		return
 	}
 	a := w.analyst
-	if w.hasTurn = hasTurn; hasTurn {
+	if w.isOffered = isOffered; isOffered {
 		at, _ := slices.BinarySearchFunc(a.inTurn, w, compareWork)
 		a.inTurn, d.anyUncut = slices.Insert(a.inTurn, at, w), true
 	} else {
