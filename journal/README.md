@@ -109,6 +109,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [one-budget-of-votes](one-budget-of-votes.md) | How does overload slow a pool without collapsing it? |
 | | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
 | | [surge-in-the-simulator](surge-in-the-simulator.md) | Which rules keep 400,000 machines busy? |
+| | [past-a-million-machines](past-a-million-machines.md) | What would a fleet need that one leader cannot serve? |
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [larger-pages](larger-pages.md) | How can a small job take few votes on a busy pool, and still end as soon on an idle one? |

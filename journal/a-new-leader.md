@@ -78,3 +78,18 @@ So we take it for chance. About one warm job in five takes 2.75 or more, and the
 
 Some steps still pass 50 ms. In the overloaded run none of those used over 37 ms of CPU, so the rest was waiting, for a core or for the collector.
 A new leader's first step, and a resumed job's, still look at every block of each open page, which takes 50 ms for 350,000.
+
+## Answers first
+
+At 400,000 machines, the first answer waited for [24 s](400000-real-agents.md), behind its gateway's whole report. With the real core in the simulator, meeting an agent takes 4 µs and adopting a lease 2.5 µs, so a report takes about 4.5 s of the lock.
+
+| Option | |
+|---|---|
+| The leader meets all agents, and adopts their leases afterwards | This was the rule before. Answers still waited for every agent, and the adoption then had only a part of each tick. |
+| The gateway sorts its report, with the agents that have answers first | Their answers follow the welcome, by when the whole report is in the sockets ahead of them. |
+| **The gateway keeps most of its report back** | Built. It introduces an agent at once if that has an answer. Of the others it sends a sixteenth at a time, as the leader replies. |
+
+No message changed, so it works with agents and leaders of 0.7.0. The leader now adopts each agent's leases as it meets it, which deletes the code that put that off. Behind a gateway of 0.7.0, answers therefore wait for the adoption too, which is about 0.3 s more for 40,000 machines.
+New leases still wait until the last agent is met, since a block may be out with any of them. Agents have a lease in hand meanwhile.
+
+Each adopted lease also asked every link whether it knew the job. With 32 gateways that took nearly as long as the adoption, and it is now asked once.

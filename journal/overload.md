@@ -71,3 +71,36 @@ If it is a gateway's own link that is thin, the next leader fails too. The rule 
 ## A gateway whose disk fails
 
 It already passed on files that did not fit, and now does the same with those that it cannot write. It sends its agents away once, since each of their downloads would come from the leader. It stays ready, and takes back those that return: it may be the only gateway that they can reach. A disk that hangs is not noticed.
+
+## The gate
+
+The budget of votes goes by the leader's lock. But a pool can also be short of its log, its links or its processors, and the lock then looks idle. Every lease seemed late, and blocks shrank.
+All those causes show as answers that wait. So each frame now says when its first event came, and the leader times its own log. While either wait is over a second, it cuts and rescues nothing, and blocks grow.
+
+| Choice | Why |
+|---|---|
+| The wait is a frame's delay, less the least of late | The two clocks have nothing in common, and a far gateway must not look like a slow one. It covers the sockets' buffers, which a gateway's own count would miss. |
+| It goes by the links that most agents are behind | Otherwise one sick gateway would stop the pool, and keep its agents' work from being rescued. |
+| The budget stays | With the gate alone, the simulated surge was as busy. But a rush of two minutes then took 7.7 times the offered work for each accepted shard, against 5.6, since a gate shuts a whole lease too late. Gateways of 0.7.0 send no times, either. |
+| No ceiling on the budget from the rate while behind | It was built and taken out again: see the last row below. |
+
+These are `tidelab bench overload --of work`, with all five servers on one core of a noisy machine. The same program's calm rate differed by a factor of two between runs, so they show only that the target is not proved.
+
+| Votes a second, calm and under the load | Before | With the gate |
+|---|---|---|
+| `--agents 700 --faster 3` | 3,010 and 2,570 | 5,000 and 4,340 |
+| `--agents 2500` | 2,570 and 340 | 3,800 and 930 |
+| Those two with the ceiling | | 3,620 and 2,620; 3,010 and 360 |
+
+**A gateway that is short of its processor still collapses.** With 3,750 agents and a quarter of a core, its heartbeats come over 3 s late. Its agents take it for frozen, and their handshakes make it later still.
+The gate cannot help, since that queue is in the agents' sockets. A gateway that finds its timers late could ask its agents for more patience. That was not built.
+
+## Small entries starved the log
+
+On separate hosts, a surge was 59% busy from 130,000 agents on, at 7,000 votes a second. Every acknowledgement took over a second, though the leader's lock was only 70% held. It began in the first seconds of the rush.
+
+The log applies one entry in each step, and stores its writes before it asks for the next. So each entry waited for the steps of 32 links, and for a millisecond of any walk. Each commit also woke all the links that waited for room, and each of those took the lock.
+The rush brought 600 enrolments a second, each in an entry of its own, and we infer that this was about all that the log could apply. It stayed full, and the links were not read. The simulator charges nothing for a turn at the lock, and so had not shown it.
+
+The log's steps now go first. After a small entry the stepper waits for the next, if one is committed, and goes on so for up to 5 ms. Links wake only once there is room.
+The benchmark's own count of the fleet, once a second, had taken 22% of the lock. A count is now reused for a second for each 40,000 machines. These were made together, and their gains were not told apart.
