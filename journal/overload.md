@@ -93,7 +93,7 @@ These are `tidelab bench overload --of work`, with all five servers on one core 
 | Those two with the ceiling | | 3,620 and 2,620; 3,010 and 360 |
 
 **A gateway that is short of its processor still collapses.** With 3,750 agents and a quarter of a core, its heartbeats come over 3 s late. Its agents take it for frozen, and their handshakes make it later still.
-The gate cannot help, since that queue is in the agents' sockets. A gateway that finds its timers late could ask its agents for more patience. That was not built.
+The gate cannot help, since that queue is in the agents' sockets. The runs were made before [agents learnt to rest](#a-storm-that-never-ended).
 
 ## Small entries starved the log
 
@@ -104,3 +104,12 @@ The rush brought 600 enrolments a second, each in an entry of its own, and we in
 
 The log's steps now go first. After a small entry the stepper waits for the next, if one is committed, and goes on so for up to 5 ms. Links wake only once there is room.
 The benchmark's own count of the fleet, once a second, had taken 22% of the lock. A count is now reused for a second for each 40,000 machines. These were made together, and their gains were not told apart.
+
+## A storm that never ended
+
+From 185,000 agents on, that same run filled its gateway hosts' network. It then had 5,000 new connections a second for seven minutes, and was 1% busy.
+
+Heartbeats were most of the packets: one a second to each agent, against a vote in half a minute. The leader now asks for a second between them for each 40,000 agents, up to the usual ten. An agent of such a fleet takes up to 30 s to leave a frozen gateway, but its leases are that long too.
+
+And an agent that could not connect tried all 32 gateways with no wait between, so that each was always in a handshake. From its third time-out without a steady connection it now rests, for 4 to 8 s at first and at last for one to two minutes.
+That cuts a stranded fleet's attempts about sevenfold, by our arithmetic. A refusal does not count, so a fleet is back as soon as ever after a restart. After a long cut of the network it can take two minutes. Neither change has been run on a full network.

@@ -25,6 +25,9 @@ const (
 	provenAfter = 2 * time.Second
 	// A connection that goes silent within steadyAfter counts among the early silences.
 	steadyAfter, maxEarlySilences = 20 * time.Second, 4
+	// An attempt that fails only after slowFailure has met a crowd, or a frozen gateway. After freeSlowFailures of those, with no steady
+	// connection between, an agent rests before each: for firstRest, and twice as long each time, up to longestRest and as much again.
+	slowFailure, freeSlowFailures, firstRest, longestRest = 3 * time.Second, 2, 4 * time.Second, time.Minute
 )
 
 // Refusal is the pool's reason for turning an agent away.
@@ -52,11 +55,16 @@ func (a *Agent) stayConnected(ctx context.Context) {
 	order := rand.Perm(len(gateways)) // or a dead gateway's agents would all move to its neighbour
 	home := home{gateway: gateways[order[0]], leftAt: time.Now()}
 	var waits backoff
+	var crowd crowding
 	for next, unreached := 0, 0; ; {
 		gateway := gateways[order[next%len(order)]]
+		began := time.Now()
 		worked, err := a.visit(ctx, gateway, &home)
 		if ctx.Err() != nil {
 			return
+		}
+		if worked >= steadyAfter {
+			crowd = crowding{}
 		}
 		if errors.Is(err, errGoingHome) {
 			next, unreached, waits = 0, 0, backoff{}
@@ -68,6 +76,9 @@ func (a *Agent) stayConnected(ctx context.Context) {
 		}
 		if a.dropRefusedInvitation(err) {
 			continue
+		}
+		if !wait.For(ctx, crowd.restAfter(time.Since(began), worked, err)) {
+			return
 		}
 		if worked >= steadyAfter<<a.earlySilences {
 			a.earlySilences = 0
@@ -139,6 +150,23 @@ func (b *backoff) after(worked time.Duration, err error) time.Duration {
 		return spread(refusedRetry)
 	}
 	return wait
+}
+
+// crowding keeps a fleet's handshakes from being the very load that makes them fail. A gateway that is down refuses at once,
+// and costs nobody anything. But on a full network every attempt takes its share, and without a rest the fleet never gets back.
+type crowding struct{ slowFailures int }
+
+// restAfter is for an attempt that took a time, and worked for a part of it.
+func (c *crowding) restAfter(took, worked time.Duration, err error) time.Duration {
+	const mostDoublings = 8
+	hasTimedOut := errors.Is(err, errSilent) || worked == 0 && took >= slowFailure && !errors.As(err, new(*Refusal))
+	if !hasTimedOut {
+		return 0
+	}
+	if c.slowFailures++; c.slowFailures <= freeSlowFailures {
+		return 0
+	}
+	return spread(min(firstRest<<min(c.slowFailures-freeSlowFailures-1, mostDoublings), longestRest))
 }
 
 // spread returns a random time from least to twice that, so that agents do not come back together.

@@ -213,3 +213,21 @@ func TestAMemberGoesOnAtOnceWithoutAnInvitationThatIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// On a full network no attempt is refused. Each goes silent, and has added to the load.
+func TestAnAgentRestsWhileAllItsAttemptsTimeOut(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		for range 8 {
+			w.challenge()
+		}
+		last := time.Now()
+		p := w.challenge()
+		if gap := time.Since(last); gap < longestRest || gap > patience+2*longestRest+longestRetry {
+			w.Fatalf("it tries every %v", gap)
+		}
+		if _, stayed := w.silenceUntilNext(p, time.Hour); stayed > 3*time.Second+firstRetry {
+			w.Fatalf("after a steady connection it still took %v to move", stayed)
+		}
+	})
+}

@@ -121,7 +121,18 @@ func (t *sessionTable) welcome(s *session) {
 		VoteKey: frame.Welcome.GetVoteKey(), // that of one which is yet to be sent
 		Worker:  w.Number(), Owner: w.OwnerName(), Standing: string(t.ledger.Standing(w)),
 		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: cmp.Or(t.ledger.Pool().HeartbeatMs, uint32(DefaultHeartbeat.Milliseconds())),
+		BusyHeartbeatMs: t.busyHeartbeatMs(),
 	}
+}
+
+// busyHeartbeatMs keeps a huge fleet's heartbeats from being thirty times its votes. Its leases are long, so it can wait longer to leave a frozen gateway.
+func (t *sessionTable) busyHeartbeatMs() uint32 {
+	const agentsPerSecond, second = 40_000, 1000
+	agents := 0
+	for _, l := range t.links {
+		agents += len(l.sessions)
+	}
+	return uint32(agents / agentsPerSecond * second)
 }
 
 func (t *sessionTable) refuse(s *session, reason wire.Refusal_Reason, message string) {

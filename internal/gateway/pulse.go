@@ -11,6 +11,7 @@ const (
 	// waitingHeartbeat is the gateway's own pace until a Welcome sets one.
 	waitingHeartbeat = time.Second
 	// busyHeartbeat is its pace while the agent has a job, so that an agent soon leaves a gateway that has frozen.
+	// The leader of a huge fleet asks for a slower one.
 	busyHeartbeat = time.Second
 	// A heartbeat may be late by one part in roundsPerBeat.
 	roundsPerBeat = 50
@@ -24,6 +25,7 @@ type pulse struct {
 	mu       sync.Mutex
 	timer    *time.Timer
 	interval time.Duration // zero until the agent has been told one
+	busyGap  time.Duration // likewise
 	// All are uptimes.
 	due, sent, heard, excusedUntil time.Duration
 	// deaf is set while it is the gateway that does not read.
@@ -77,7 +79,7 @@ func (p *pulse) advance(now time.Duration) (beat, silent bool) {
 	}
 	gap := interval
 	if p.busy {
-		gap = min(interval, busyHeartbeat)
+		gap = min(interval, max(p.busyGap, busyHeartbeat))
 	}
 	if now >= p.sent+gap {
 		beat, p.sent = true, now
@@ -100,6 +102,15 @@ func (p *pulse) setInterval(interval time.Duration) {
 	now := uptime()
 	p.interval, p.excusedUntil = interval, now+paceGrace+interval
 	p.lookSoon(now)
+}
+
+func (p *pulse) setBusyGap(gap time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if gap < p.busyGap {
+		p.lookSoon(uptime())
+	}
+	p.busyGap = gap
 }
 
 func (p *pulse) setBusy(busy bool) {

@@ -22,3 +22,15 @@ func TestAGatewayBeatsEachSecondOnlyWhileItsAgentHasAJob(t *testing.T) {
 		}
 	}
 }
+
+func TestAHugeFleetsLeaderSlowsThoseBeats(t *testing.T) {
+	p, beats := pulse{interval: 10 * time.Second, busyGap: 4 * time.Second, busy: true}, 0
+	for p.due <= 20*time.Second {
+		if beat, _ := p.advance(p.due); beat {
+			beats++
+		}
+	}
+	if beats != 5 {
+		t.Errorf("%d heartbeats in 20 s", beats)
+	}
+}

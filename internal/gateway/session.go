@@ -161,10 +161,11 @@ func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
 		s.hello = copyHello(s.hello)
 		s.hello.KeyRequest = nil
 	}
-	welcome.BlobToken, welcome.BusyHeartbeatMs = s.token, uint32(busyHeartbeat.Milliseconds())
+	welcome.BlobToken, welcome.BusyHeartbeatMs = s.token, max(welcome.BusyHeartbeatMs, uint32(busyHeartbeat.Milliseconds()))
 	welcome.PoolMark, s.welcomedBy = g.poolMark, g.leader
 	s.allowance.grant(tokensPerLease * len(s.held))
 	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)
+	s.pulse.setBusyGap(time.Duration(welcome.BusyHeartbeatMs) * time.Millisecond)
 }
 
 func (s *session) noteAck(ack *wire.Ack) {
