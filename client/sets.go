@@ -52,8 +52,9 @@ type Members struct {
 	Paused int `json:"paused,omitempty"`
 	// Partial says that it has current jobs which are not shared with you. All else that is shown covers only yours.
 	Partial bool `json:"partial,omitempty"`
-	// MoreToCome says that its client has yet to submit some jobs. Its time left does not cover those.
-	MoreToCome bool `json:"more_to_come,omitempty"`
+	// MoreToCome says that its client has yet to submit some jobs. Covers is empty if its time left leaves those out.
+	MoreToCome bool     `json:"more_to_come,omitempty"`
+	Covers     Coverage `json:"time_covers,omitempty"`
 	// Done is from 0 to 1. It is the mean of the shares of its jobs and of its shards that are done, and never falls until the run has ended.
 	Done float64 `json:"done"`
 	// Running has the places of the first few jobs that are running.
@@ -67,6 +68,27 @@ type Members struct {
 // unfinished jobs which are outside its group. A sweep that has jobs is returned as it is.
 func (c *Client) OpenSet(ctx context.Context, set NewSet) (Job, error) {
 	return call[Job](ctx, c, request{method: http.MethodPost, path: "/sets" + query("shards", set.Shards), body: set})
+}
+
+// Coverage says which of the jobs that are to come a set's time left takes in.
+type Coverage string
+
+// The kinds.
+const (
+	WholeSet     Coverage = "all"
+	ForeseenJobs Coverage = "foreseen"
+)
+
+// A Forecast is the time that a set's client expects all its jobs to take. AtLeast says that it lacks work which cannot be foreseen.
+type Forecast struct {
+	SecondsLeft float64 `json:"seconds_left"`
+	AtLeast     bool    `json:"at_least,omitempty"`
+}
+
+// TellForecast has the pool show a set's, until that time has passed or its leader changes.
+func (c *Client) TellForecast(ctx context.Context, set string, forecast Forecast) error {
+	_, err := call[Forecast](ctx, c, request{method: http.MethodPost, path: "/sets" + segment(set) + "/forecast", body: forecast})
+	return err
 }
 
 // FindSet returns the analyst's set with a key, or else the one of which another has shared some jobs.

@@ -109,7 +109,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
 			defer pool.Close()
-			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Name: run.study.Name, Twin: filepath.Join(run.dir, draftFolder)}
+			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Outlook: progress.Outlook, Name: run.study.Name, Twin: filepath.Join(run.dir, draftFolder)}
 			progress.Runner = run.pool
 		}
 		release, err := holdResults(run.dir)

@@ -122,9 +122,9 @@ func timeOnCells(ctx context.Context, s *study.Study, size int, dir string) (tim
 		r.ShardSeconds, r.LongestSeconds, r.MemoryBytes = scaled(r.ShardSeconds), scaled(r.LongestSeconds), job.MemoryBytes
 		return r, nil
 	}
-	scenarios := uint64(len(s.Scenarios))
-	if timed.years, err = request(outline.Years, scenarios, scenarios*outline.YearShards); err == nil && outline.Floods > 0 {
+	if timed.years, err = request(outline.Years, outline.YearsJobs, outline.YearsJobs*outline.YearShards); err == nil && outline.Floods > 0 {
 		timed.floods, err = request(outline.Flood, 1, outline.Floods)
+		timed.floods.LongestSeconds *= outline.Chain
 	}
 	return timed, err
 }

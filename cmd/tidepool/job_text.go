@@ -120,7 +120,9 @@ func describeState(job client.Job) string {
 		return fmt.Sprintf("failed at shard %d, with its work kept", *job.FailedShard)
 	case job.FailedShard != nil:
 		return fmt.Sprintf("failed at shard %d", *job.FailedShard)
-	case job.SecondsLeft > 0 && job.Members != nil && job.Members.MoreToCome:
+	case job.SecondsLeft > 0 && job.Members != nil && job.Members.Covers == client.ForeseenJobs:
+		return fmt.Sprintf("running, about %v or more left", roughly(job.SecondsLeft))
+	case job.SecondsLeft > 0 && job.Members != nil && job.Members.MoreToCome && job.Members.Covers == "":
 		return fmt.Sprintf("running, about %v left for its jobs so far", roughly(job.SecondsLeft))
 	case job.State == client.Running && job.SecondsLeft > 0:
 		return fmt.Sprintf("running, about %v left", roughly(job.SecondsLeft))

@@ -71,6 +71,7 @@ var routes = []route{
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
 	{http.MethodPost, "/sets", analysts, withBody((*server).openSet)},
 	{http.MethodGet, "/sets", analysts, (*server).findSet},
+	{http.MethodPost, "/sets/{job}/forecast", analysts, withBody((*server).tellForecast)},
 	{http.MethodPost, "/sets/{job}/variants", analysts, withBodyOf(maxVariantsBytes, (*server).submitVariants)},
 	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},

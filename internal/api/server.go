@@ -64,6 +64,7 @@ type server struct {
 	lines       *lines
 	waiters     waiters
 	forecasts   forecasts
+	toldEnds    toldEnds
 	// calls has each *call that is under way as a key.
 	calls sync.Map
 	// changes is rung after each command.
@@ -79,7 +80,7 @@ type server struct {
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits(), lines: newLines()}
 	s.arrivals.requests = map[*room.Request]string{}
-	s.forecasts = forecasts{}
+	s.forecasts, s.toldEnds = forecasts{}, toldEnds{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
 	s.reading = newReadingRoom()

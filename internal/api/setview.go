@@ -121,6 +121,7 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 	// A job comes after its sources, so the first is the one that others may be waiting for.
 	if row.Waiting = s.viewJob(l, l.Groups(), running[0], d, v.reader).Waiting; row.Waiting == "" && v.Paused == 0 {
 		row.SecondsLeft = s.forecasts.of(d, v, running).Round(time.Millisecond).Seconds()
+		s.toldEnds.addTo(row, v)
 	}
 }
 

@@ -257,13 +257,13 @@ func (j *Job) rowsOf(output string) uint64 {
 	return c.Shards
 }
 
-// costOf returns a job's, which must have a site. A flood's steps go with the size of its cells, and so does each side of its grid.
+// costOf returns a job's, which must have a site.
 func costOf(s *study.Study, file jobFile) float64 {
 	finer := float64(file.site.River.Terrain.Columns) / float64((s.Frame.Columns+s.Subgrid-1)/s.Subgrid)
 	if file.Args[0] == sim.Split {
 		finer *= 2
 	}
-	return finer * finer * finer
+	return costOnCells(finer)
 }
 
 func (j *Job) isOnFinerCells() bool { return j.cost > 1.5 }

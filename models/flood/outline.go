@@ -27,9 +27,11 @@ type Outline struct {
 	// Flood solves one in each shard. Floods is how many come before the years, over all scenarios. A study of maps has none.
 	Flood  OutlinedJob
 	Floods uint64
-	// Years is the baseline's. Each scenario has as many YearShards.
-	Years      OutlinedJob
-	YearShards uint64
+	// Chain is how many of them the longest run of jobs that wait for each other takes, on a pool of any size.
+	Chain float64
+	// Years is the baseline's. There are YearsJobs that cost as much, each of YearShards.
+	Years                 OutlinedJob
+	YearsJobs, YearShards uint64
 	// Idle is nil unless those have larger cells than the study. It takes next to no step, and so has the part of their time to leave out.
 	Idle *Job
 }
@@ -63,7 +65,11 @@ func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runne
 	brief, baseline := *s, s.Scenarios[0]
 	earlier := basis{scenario: &baseline}
 	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
-	o = Outline{Floods: floodsBeforeYears(s), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
+	work, err := planner{s, dir, runner}.withPastFits(ctx, workloadOf(s))
+	if err != nil {
+		return o, err
+	}
+	o = Outline{Floods: uint64(work.before), Chain: work.chain, YearsJobs: uint64(work.years), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
 	var moreBytes uint64
 	if baseline.Maps == nil {
 		river := &s.Scenarios[0].Site.River
@@ -137,34 +143,4 @@ func timesAsLong(river *hydro.River, layout *subgrid.Layout, size int, floods []
 		times /= subgridCost
 	}
 	return times
-}
-
-func floodsBeforeYears(s *study.Study) uint64 {
-	if s.Scenarios[0].Maps != nil {
-		return 0
-	}
-	type job struct {
-		terrain terrainKey
-		inputs  contract.Hash
-	}
-	floods, counted := 0, map[job]bool{}
-	for i := range s.Scenarios {
-		bare := s.Scenarios[i] // since hashing a large terrain takes long
-		terrain := keyOf(&bare.Site.River.Terrain)
-		bare.Site.River.Terrain, bare.Site.River.Settings.Roughness = hydro.Terrain{}, nil
-		flows, likeliest, worst := floodKeys(&bare)
-		counts := map[contract.Hash]int{likeliest: len(sim.LikeliestPeriods(s.Mode))}
-		if counts[worst] = len(sim.References(s.Mode, &s.Scenarios[i].Site.Draws)) - counts[likeliest]; s.Mode == sim.Fast {
-			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
-		}
-		if canSplit(&s.Scenarios[0].Site.River) && s.Subgrid == 1 {
-			counts[worst] += (splitCost + 1) * len(comparison{alone: everyReach}.floods(&bare.Site))
-		}
-		for inputs, count := range counts {
-			if !counted[job{terrain, inputs}] {
-				floods, counted[job{terrain, inputs}] = floods+count, true
-			}
-		}
-	}
-	return uint64(floods)
 }

@@ -28,6 +28,8 @@ type Pool struct {
 	Twin string
 	// Shards is about how many the study's jobs will have, if that is known.
 	Shards uint64
+	// Outlook, if it is not nil, gives the time left, which the pool is told now and then.
+	Outlook func() Outlook
 
 	first     sync.Once
 	set       string
@@ -35,6 +37,7 @@ type Pool struct {
 	// sources has the jobs that have ended. A study's later jobs are made from them, and so rest on them.
 	mu      sync.Mutex
 	sources []jobfile.Source
+	told    time.Time // when the outlook last was
 }
 
 // submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
@@ -163,6 +166,7 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 	looks := newLooks(job)
 	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) {
 		p.Progress.tell(job, now.Progress(), now.Waiting)
+		p.tellOutlook(ctx)
 		if now.Waiting == "" && now.Screened > 0 {
 			looks.ifDue(func() { p.look(ctx, job) })
 		}
@@ -187,6 +191,23 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 		return fmt.Errorf("%w; running the study again picks it up", err)
 	}
 	return job.SetWater(files)
+}
+
+// tellOutlook does so unless it just has. The study does without, as on a pool of an earlier release.
+func (p *Pool) tellOutlook(ctx context.Context) {
+	const interval = 2 * time.Second
+	p.mu.Lock()
+	isDue := p.Outlook != nil && time.Since(p.told) > interval
+	if isDue {
+		p.told = time.Now()
+	}
+	if p.mu.Unlock(); !isDue {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, interval)
+	defer cancel()
+	outlook := p.Outlook()
+	_ = p.Client.TellForecast(ctx, p.set, client.Forecast{SecondsLeft: outlook.Left.Seconds(), AtLeast: outlook.AtLeast})
 }
 
 // look reads a job's provisional outputs. The study does without them if they do not come soon.

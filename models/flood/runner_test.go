@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -199,5 +200,30 @@ func TestAResultThatStoppedTheLastRunIsComputedAfresh(t *testing.T) {
 	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: terms}}
 	if err := (&Pool{Client: serve(t, sealed)}).Run(t.Context(), job); err != nil || afresh.Load() != 1 {
 		t.Errorf("a result without its rows was asked for afresh %d times: %v", afresh.Load(), err)
+	}
+}
+
+func TestAPoolShowsTheTimeThatAStudyTellsIt(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	pool := pooltest.Start(t, launch.Options{Coordinators: 1, Agents: 3})
+	p := lazyPool{t, pooltest.Client(t, pool.Analyst), t.TempDir()}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	runner, job := &Pool{Client: p.Client, Outlook: func() Outlook { return Outlook{Left: 1000 * time.Hour} }}, p.job("flows", 1_000_000, "")
+	running.Go(func() { _ = runner.Run(ctx, job) })
+	var set client.Job
+	pooltest.Eventually(t, "the study showed all of its time", func() bool {
+		if page, _ := p.Jobs(ctx, client.JobFilter{Sets: true}); len(page.Jobs) == 1 {
+			set = page.Jobs[0]
+		}
+		return set.SecondsLeft > 999*3600 && set.Members.Covers == client.WholeSet
+	})
+	for id, seconds := range map[string]float64{set.ID: -1, "0123456789abcdef": 1} {
+		if p.TellForecast(ctx, id, client.Forecast{SecondsLeft: seconds}) == nil {
+			t.Errorf("%s took %v seconds", id, seconds)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package flood
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,9 +36,10 @@ type Tracker struct {
 	now   func() time.Time
 
 	mu            sync.Mutex
+	begun         map[*Job]bool
 	done          map[*Job]uint64 // shards
 	floods, years workRate        // the second is of fast mode's, which take no floods
-	fixedFloods   float64
+	foretold      workload
 	floodsPerYear float64
 	likelyYears   float64
 	found         Outlook
@@ -56,16 +56,16 @@ type workDone struct {
 // NewTracker returns one that lacks only its Runner.
 func NewTracker(s *study.Study) *Tracker {
 	return &Tracker{
-		study: s, now: time.Now, done: map[*Job]uint64{},
-		fixedFloods: float64(floodsBeforeYears(s)), floodsPerYear: float64(2+len(s.Reaches)) / 2, likelyYears: float64(s.Years),
+		study: s, now: time.Now, begun: map[*Job]bool{}, done: map[*Job]uint64{},
+		foretold: workloadOf(s), floodsPerYear: float64(2+len(s.Reaches)) / 2, likelyYears: float64(s.Years),
 	}
 }
 
 // ExpectDraft makes it follow the study's draft instead. It must come before any job.
 func (t *Tracker) ExpectDraft() {
 	t.study = shortened(t.study)
-	if t.likelyYears, t.fixedFloods = float64(t.study.Years), 1; t.study.Mode == sim.Fast {
-		t.fixedFloods = float64(len(draftPeriods) * len(t.study.Scenarios))
+	if t.likelyYears, t.foretold.before = float64(t.study.Years), 1; t.study.Mode == sim.Fast {
+		t.foretold.before = float64(len(draftPeriods) * len(t.study.Scenarios))
 	}
 }
 
@@ -77,6 +77,9 @@ func (t *Tracker) Run(ctx context.Context, job *Job) error {
 	if job.firstYears != nil {
 		job.interimFiles = func(read func(uint64) ([]byte, error)) { t.readFiles(job, read) }
 	}
+	t.mu.Lock()
+	t.begun[job] = true
+	t.mu.Unlock()
 	if err := t.Runner.Run(ctx, job); err != nil {
 		return err
 	}
@@ -140,30 +143,22 @@ func (t *Tracker) Note(job *Job, done uint64) {
 	if shards, known := t.done[job]; known {
 		before = shards
 	}
-	if job.File.Contract.Args[0] == sim.Fast {
+	if job.task() == sim.Fast {
 		rate = &t.years
 	}
-	t.done[job] = max(done, before)
+	t.begun[job], t.done[job] = true, max(done, before)
 	rate.add(t.now(), float64(max(done, before)-before)*t.shardWork(job))
 }
 
 // shardWork returns that of one of a job's shards: in floods, or in fast mode's years.
 func (t *Tracker) shardWork(job *Job) float64 {
-	switch job.File.Contract.Args[0] {
-	case sim.Record, sim.Price:
-		return 0
-	case sim.Split:
-		return splitCost
-	case sim.Probe:
-		if strings.HasSuffix(job.Label, "split") && !strings.HasSuffix(job.Label, "unsplit") { // the host has split its cells
-			return splitCost
-		}
+	switch job.task() {
 	case sim.Fast:
 		return float64(job.number(1))
 	case sim.Solve:
 		return float64(job.number(1)) * costOfYear(t.floodsPerYear)
 	}
-	return 1
+	return job.cost
 }
 
 // costOfYear returns that of a year with so many floods, in floods that share nothing.
@@ -173,9 +168,9 @@ func costOfYear(floods float64) float64 { return 1 + float64(furtherFlood*(flood
 func (t *Tracker) Outlook() Outlook {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	fixed, others, years, yearsBegun := t.fixedFloods, 0.0, float64(t.likelyYears*float64(len(t.study.Scenarios))), false
-	for job, done := range t.done {
-		switch job.File.Contract.Args[0] {
+	fixed, others, years, yearsBegun := t.foretold.before, 0.0, float64(t.likelyYears*float64(t.foretold.years)), false
+	for job := range t.begun {
+		switch done := t.done[job]; job.task() {
 		case sim.Flows, sim.Maps, sim.Split, sim.Probe:
 			fixed -= float64(float64(done) * t.shardWork(job))
 		case sim.Fast, sim.Solve:

@@ -1,8 +1,10 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,7 +56,7 @@ func TestTheLossSoFarComesEarlyAndEndsAsTheStudys(t *testing.T) {
 func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
 	s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = sim.Full, 1000 })
 	references := len(sim.LikeliestPeriods(sim.Full))
-	job := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: uint64(references), Args: []string{sim.Maps}}}}
+	job := &Job{cost: 1, File: &jobfile.Job{Contract: &contract.Contract{Shards: uint64(references), Args: []string{sim.Maps}}}}
 	before := time.Duration(references-5+len(sim.SplitPeriods)*(splitCost+1)) * time.Minute
 	for _, c := range []struct {
 		runner Runner
@@ -69,6 +71,29 @@ func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
 		got := tracker.Outlook()
 		if got.Left = got.Left.Round(time.Second); got != c.want {
 			t.Errorf("%T: %+v, want %+v", c.runner, got, c.want)
+		}
+	}
+}
+
+func TestAStudysFloodsAreForetold(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	small := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 4").Append("study.toml", scenarios)
+	for name, site := range map[string]brook.Site{"a wall": small, "a reach": brook.Leveed(), "a sub-grid": brook.Fine(4).Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 2")} {
+		s := load(t, site, func(f *study.File) { f.Years = 32 })
+		var mu sync.Mutex
+		solved := 0.0
+		_, err := Run(t.Context(), s, t.TempDir(), runnerFunc(func(ctx context.Context, job *Job) error {
+			if job.NeedsWater() {
+				mu.Lock()
+				solved += job.cost * float64(job.File.Contract.Shards)
+				mu.Unlock()
+			}
+			return Local{}.Run(ctx, job)
+		}))
+		work, unforetold := planner{s, t.TempDir(), Local{}}.withPastFits(t.Context(), workloadOf(s))
+		if foretold, err := work.before, cmp.Or(err, unforetold); err != nil || math.Abs(foretold/solved-1) > 0.1 {
+			t.Errorf("with %s, %v floods were foretold and %v solved: %v", name, foretold, solved, err)
 		}
 	}
 }

@@ -10,7 +10,7 @@
  *   failed_shard?: number, failure?: string, log?: string, dispute?: {first_shard: number, shards: number, source?: string},
  *   submitted: string, ended?: string, members?: Members, set?: string, place?: string
  * }} Job a job, or with `members` a set
- * @typedef {{kind: string, count: number, ended: number, done: number, failed?: number, paused?: number, partial?: boolean, more_to_come?: boolean, jobs?: Job[], earlier?: Job[]}} Members
+ * @typedef {{kind: string, count: number, ended: number, done: number, failed?: number, paused?: number, partial?: boolean, more_to_come?: boolean, time_covers?: string, jobs?: Job[], earlier?: Job[]}} Members
  * @typedef {{name: string, rows: number, length: number, summary?: "means" | "histogram", columns?: string[], cells: string[][], low: number[], high: number[], file_bytes?: number}} Preview
  * @typedef {{
  *   enrolled: number, connected: number, owners: number, slots: number, busy: number,

@@ -44,7 +44,8 @@ export const runsPerShard = (job) => (shardsDone(job) > 0 && !job.members && !jo
  */
 export function outlook(job) {
   if (job.waiting) return job.waiting;
-  if (job.seconds_left) return `about ${duration(job.seconds_left)} left${job.members?.more_to_come ? " for its jobs so far" : ""}`;
+  const { more_to_come, time_covers } = job.members ?? {};
+  if (job.seconds_left) return `about ${duration(job.seconds_left)}${time_covers === "foreseen" ? " or more" : ""} left${more_to_come && !time_covers ? " for its jobs so far" : ""}`;
   if (job.failed_shard !== undefined) return `failed at shard ${count(job.failed_shard)}`;
   if (job.result_hash) return `result ${job.result_hash.slice(0, 12)}…`;
   return job.state === "screened" ? "not sealed" : "";
