@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -63,7 +64,10 @@ func shallowestInput(site *sim.Site, floods []solved) []byte {
 		if first < 0 {
 			continue
 		}
-		least := plot.Bed - plot.Ground + floods[first].kept.FilmAt(plot.Cell)
+		least := plot.Bed - plot.Ground + damage.WetDepth
+		if floods[first].filmed[i] {
+			least = plot.Bed - plot.Ground + site.Film
+		}
 		for _, flood := range floods[first:] {
 			least = min(least, cmp.Or(flood.depths[1+i], least))
 		}

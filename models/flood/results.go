@@ -205,7 +205,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		all := yearsJobs(slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.walls.jobs, jobs.tried, jobs.superseded, jobs.allYears())).withFloods()
+		all := slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.walls.jobs, jobs.tried, jobs.superseded, jobs.allYears()).withFloods()
 		for _, earlier := range all[:len(all)-1] {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}

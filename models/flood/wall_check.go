@@ -110,7 +110,7 @@ func (c wallChecker) run(ctx context.Context, solving [2]stage[wallFloods], sort
 	}
 	c.suffix = "_again"
 	trial, err := c.check(ctx)
-	trial.jobs = append(withAll.jobs, slices.DeleteFunc(trial.jobs, func(job *Job) bool { return slices.Contains(withAll.jobs, job) })...)
+	trial.jobs = slices.Concat(withAll.jobs, slices.DeleteFunc(trial.jobs, func(job *Job) bool { return slices.Contains(withAll.jobs, job) }))
 	return trial, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
@@ -28,15 +29,18 @@ func waterOutput(cells, reaches int, years uint64) output {
 type standing struct {
 	depths []float64 // the flow, then the water above each one's ground
 	later  []float64 // that water, had the flood gone on
-	kept   *sim.WetCells
+	filmed []bool    // whether the site's film holds at each one that is wet
 }
 
 func (s standing) flow() float64 { return s.depths[0] }
 
 func standingAt(plots []sim.Plot, flood sim.Kept) standing {
-	s := standing{depths: make([]float64, 1+len(plots)), kept: flood.AtEnd}
+	s := standing{depths: make([]float64, 1+len(plots)), filmed: make([]bool, len(plots))}
 	s.depths[0], s.later = flood.Size, s.depths[1:]
 	flood.AtEnd.ReadDepths(plots, s.depths[1:])
+	for i, depth := range s.depths[1:] {
+		s.filmed[i] = depth > 0 && flood.AtEnd.FilmAt(plots[i].Cell) > damage.WetDepth
+	}
 	if flood.Later != flood.AtEnd {
 		s.later = flood.Later.Depths(plots)
 	}
