@@ -71,6 +71,9 @@ func (d day) watchMorning(ctx context.Context, r *round) error {
 		return err
 	}
 	yielded := end()
+	if err := d.noteProgress(ctx); err != nil {
+		return err
+	}
 	small, open := d.smallJobs(ctx, dayBeginsAt, leaderDiesAt, leaderDiesAt+smallJobLimit)
 	r.yield, r.busy = yielded(), spent.share()
 	d.noteYield("morning", r.yield)

@@ -21,8 +21,11 @@ const (
 	blocksPerAgent, fewestBlocks = 1.5, 64
 	// A job's cost has settled once it has run for settlingShardTimes of it. That alone makes no block larger than mostSettledShards.
 	settlingShardTimes, mostSettledShards = 6, 128
-	// On a full fleet, blocks grow to the width of a machine once votes take sparedShare of their budget.
-	sparedShare = 1.0 / 8
+	// On a full fleet, blocks grow to the width of a machine once votes take sparedShare of their budget. They
+	// grow on, to mostWidths times that, once they take as much of the leader's time.
+	sparedShare, mostWidths = 1.0 / 8, 4
+	// A variant's grow only to one part in blocksPerLead of the shards that it has had.
+	blocksPerLead = 4
 	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
 	smallAgent = 0.5
 	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, and cost it one vote more.
@@ -94,18 +97,29 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	// No block holds anybody up while more jobs wait in its line.
 	inLine := float64(w.contract.Shards + d.shardsBehind(w))
 	shards = min(min(shards, proven)*min(size/smallAgent, 1), inLine/agents/blocksPerAgent*min(size, 1))
-	return min(max(shards, d.sparingSize(w, cost)*min(size/smallAgent, 1)), inLine/fewestBlocks)
+	return min(max(shards, d.sparingSize(w, cost)), inLine/fewestBlocks)
 }
 
 // sparingSize is for a fleet that several jobs keep full, so that no slot idles for a larger block. One that is no wider than
 // a machine takes little longer than its longest shard, whatever they cost. So it is cut well before the servers would fall behind.
+// Small agents get it too, since each smaller block leaves scraps for the next few agents.
 func (d *Dispatcher) sparingSize(w *work, cost float64) float64 {
 	census := &d.everyone.census
-	if d.total.busy < 2 || census.idleShare >= idleEnough || w.job.Bulky() {
+	isFull := d.total.busy > 1 && (census.idleShare < idleEnough || d.pace.isShort()) || d.shardsBehind(w) > uint64(census.slots)
+	if !isFull || w.job.Bulky() {
 		return 0
 	}
 	runsPerSecond := census.capacity / cmp.Or(cost, w.costs.hint, d.lastCost)
-	return min(runsPerSecond/(sparedShare*d.pace.votesPerSecond()), max(census.meanSlots, float64(d.tuning.BlockShards)))
+	shards := min(runsPerSecond/(sparedShare*d.pace.planned), max(census.meanSlots, float64(d.tuning.BlockShards)))
+	if cost == 0 && w.costs.hint == 0 {
+		return shards
+	}
+	// Small jobs wait for a busy leader at every step, long before it is short of time. So blocks grow with the time that it works.
+	grown := shards * min(max(d.pace.growth(), d.pace.onAllElse/max(d.pace.elapsed, latency)/sparedShare), mostWidths)
+	if w.job.Order().Abreast { // a sweep cannot be stopped until every variant has had a block, and is only as even as those are small
+		return max(shards, min(grown, float64(w.rank.lead)/blocksPerLead))
+	}
+	return grown
 }
 
 // costHasSettled reports whether the job's cost can be believed, though many of its scouts are out. On a busy fleet those wait

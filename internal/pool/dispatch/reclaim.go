@@ -68,7 +68,9 @@ func (d *Dispatcher) countSlots(a *agent) {
 			continue
 		}
 		c.slots[l.task.work.analyst] += l.width()
-		if d.ran(l) >= d.tuning.spedUp(longRun) && (l.task.seconds() == 0 || d.remaining(l) > d.tuning.spedUp(soonEnough)) {
+		// While the leader is behind, every lease seems long. So does a block that has several shards for each slot.
+		isLong := !d.pace.overloaded && d.ran(l) >= d.tuning.spedUp(longRun)*float64(l.span.Size())/float64(l.width())
+		if isLong && (l.task.seconds() == 0 || d.remaining(l) > d.tuning.spedUp(soonEnough)) {
 			c.long = append(c.long, l)
 		}
 	}
