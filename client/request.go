@@ -30,8 +30,11 @@ const maxErrorBytes = 1 << 20
 // LifeHeader asks for the interim answer 102, a few times a second, while the pool does long work for a request.
 const LifeHeader = "Tidepool-Show-Life"
 
-// LifeAsTold is the value of [LifeHeader] from a client that heeds NextLifeHeader. In an interim answer, that gives the most seconds until the next.
-const LifeAsTold, NextLifeHeader = "as-told", "Tidepool-Next-Life"
+// LifeAsTold is the value of [LifeHeader] from a client that heeds [NextLifeHeader].
+const LifeAsTold = "as-told"
+
+// NextLifeHeader, in an interim answer, gives the most seconds until the next.
+const NextLifeHeader = "Tidepool-Next-Life"
 
 // ResumeHeader has the size and the SHA-256 of the start of an export that the
 // client has. An answer that leaves that out has the header too.
