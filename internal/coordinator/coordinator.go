@@ -113,6 +113,10 @@ func Open(config Config) (*Coordinator, error) {
 // Replica returns the coordinator's member of the replicated log.
 func (c *Coordinator) Replica() *replica.Host { return c.host }
 
+// A tick that outlasts its interval would be due again at once, and get a turn between any two other steps. Votes then wait,
+// which makes more stragglers for the next tick. So it is followed by a rest of restPerTick times its length, up to longestRest.
+const restPerTick, longestRest = 3, 100 * time.Millisecond
+
 // Run works until ctx ends, or the disk cannot be trusted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -124,12 +128,16 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	defer c.peers.CloseIdleConnections()
 	var told time.Duration // of the lock's total
+	var restsUntil time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			c.locked(c.follow)
 			return group.Wait()
 		case <-ticker.C:
+		}
+		if time.Now().Before(restsUntil) {
+			continue
 		}
 		var chores []*Chore
 		c.locked(func() {
@@ -141,7 +149,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			chores = c.core.Chores()
 			after := c.mu.soFar()
 			c.core.Spent(after-before, max(before-told, 0))
-			told = after
+			told, restsUntil = after, time.Now().Add(min(restPerTick*(after-before), longestRest))
 		})
 		for _, chore := range chores {
 			group.Go(func() error {
