@@ -27,8 +27,6 @@ func (r *sealing) foldingChores(s *sealer) (chores []*Chore) {
 	all := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
 	if len(all) == foldPages || piecesIn(all) >= foldBlocks {
 		s.nextFold = 0 // there are more
-	} else if len(all) > 0 && piecesIn(all) < taskBlocks {
-		s.nextFold += min(time.Duration(len(r.sealers)-1)*20*time.Millisecond, 30*time.Second)
 	}
 	for _, plans := range shareOut(all) {
 		chores = append(chores, r.step(s, keeper.Page, plans, func(agreed []keeper.Agreed) {
