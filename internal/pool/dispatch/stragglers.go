@@ -26,7 +26,7 @@ func (d *Dispatcher) checkPeriod(w *work) float64 {
 		return max(retryInterval, (d.now-w.lastCut)/checksPerShard)
 	}
 	period := min(o.horizon, o.deadline) / checksPerHorizon
-	if w.early.end > 0 {
+	if w.early.isInForce() {
 		period /= earlyChecks
 	}
 	return max(o.shardTime/checksPerShard, period, minCheckPeriod)
