@@ -59,6 +59,5 @@ func (t *task) holdsUpEarlyLook() bool {
 
 // hasEarlyDeadline is true from the start of a block whose rescue would cost no third vote.
 func (t *task) hasEarlyDeadline() bool {
-	isFree := !t.SeeksPair() || t.work.job.Paired()
-	return t.holdsUpEarlyLook() || isFree && t.isEarly() && t.work.early.planned
+	return t.holdsUpEarlyLook() || t.isEarly() && t.work.early.planned && (t.work.job.Paired() || t.Affordable())
 }
