@@ -58,8 +58,7 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	if stretch := checkRisingCosts(t, 1, 1, false); stretch > 2.2+thirdRun {
 		t.Errorf("on one class the stretch is %.3f", stretch)
 	}
-	const otherClass = 0.07 // the runs a shard that are added by seeking each confirmer in another class
-	if slices.Sort(stretches); stretches[2] > 2.2 || stretches[4] > 2.2+otherClass {
+	if slices.Max(stretches) > 2.2 {
 		t.Errorf("the stretches are %.3f", stretches)
 	}
 }
