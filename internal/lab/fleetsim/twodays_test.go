@@ -15,7 +15,7 @@ import (
 // slowPool has shards of a minute on eight classes of machine, under the real rules.
 func slowPool(agents int) *Sim {
 	config := NewConfig(fleet.Profile{Agents: agents, Seed: 1, ShardTime: fleet.Duration{Duration: time.Minute}, SpeedSigma: 0.5, CostSigma: 0.5, Platforms: 8})
-	config.Warm, config.Checked, config.Durable, config.Delays.Tick = true, false, true, 5*time.Second
+	config.Warm, config.Checked, config.Durable, config.Delays.Tick = true, false, true, 2*time.Second
 	return New(config)
 }
 
@@ -87,7 +87,8 @@ func TestChecksThatAreAskedForRunInTheAskersShare(t *testing.T) {
 		if unasked > 10 || asked < 50 || math.Abs(ben/benBefore/c.keeps-1) > 0.2 {
 			t.Errorf("%s: checks had %g runs and then %g, and the other analyst %g and then %g", c.name, unasked, asked, benBefore, ben)
 		}
-		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); !p.Asked || p.Done == 0 || p.Done+p.Left < sealed.Shards {
+		s.Run(4 * time.Hour) // only whole pages count as done
+		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); p.Asked != (p.Left > 0) || p.Done < sealed.Shards/4 || p.Done+p.Left < sealed.Shards {
 			t.Errorf("%s: the checks have come to %+v", c.name, p)
 		}
 	}
