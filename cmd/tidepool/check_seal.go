@@ -50,6 +50,11 @@ func newCheckSealCommand() *cobra.Command {
 	return cmd
 }
 
+func newStartChecksCommand() *cobra.Command {
+	return poolCommand("start-checks JOB", "Start a sealed job's checks now, in your share", "tidepool start-checks 5f0c2a9be1d4773a",
+		askAbout((*client.Client).StartChecks, writeJob))
+}
+
 func describeSeal(check client.SealCheck) string {
 	if check.Dispute != nil {
 		return fmt.Sprintf("%s: %v", sealStateWords[check.State], check.Dispute)
@@ -81,7 +86,7 @@ func writeChecks(w io.Writer, checks *client.Checks, job string) {
 	case checks.Asked:
 		text += ", and the rest are under way"
 	case checks.Left > 0:
-		text += fmt.Sprintf("; `tidepool job check %s` starts the rest now", job)
+		text += fmt.Sprintf("; `tidepool start-checks %s` starts the rest now", job)
 	}
 	writeField(w, "checks", text)
 }

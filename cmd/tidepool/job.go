@@ -29,7 +29,6 @@ func newJobCommand() *cobra.Command {
 		changeCommand("unshare JOB ANALYST...", "Stop sharing a job", "reviewer",
 			func(words []string) client.Change { return client.Change{Unshare: words} }),
 		newPrioritiseCommand(), newExtendCommand(), newLogCommand(),
-		poolCommand("check JOB", "Start a sealed job's checks now, in your share", "tidepool job check 5f0c2a9be1d4773a", askAbout((*client.Client).StartChecks, writeJob)),
 		poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a", askAbout((*client.Client).Cancel, writeJob)),
 		newDeleteCommand(),
 	)

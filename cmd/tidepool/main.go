@@ -25,7 +25,7 @@ func newRoot() *cobra.Command {
 		Version: agent.Version(),
 	}
 	addGroup(root, "Analysts", newEstimateCommand(), newSubmitCommand(), newStatusCommand(), newWaitCommand(), newOutputsCommand(),
-		newStopCommand(), newSealCommand(), newExportCommand(), newCheckSealCommand(), newJobCommand(), newSweepCommand(), newWebCommand(), newCACommand())
+		newStopCommand(), newSealCommand(), newExportCommand(), newCheckSealCommand(), newStartChecksCommand(), newJobCommand(), newSweepCommand(), newWebCommand(), newCACommand())
 
 	addGroup(root, "Flood studies", newDemoCommand(), newFloodCommand())
 

@@ -81,13 +81,13 @@ func TestAnExportOrARequestStartsAJobsChecks(t *testing.T) {
 	stopMachines := p.join(paced(4, 0), "")
 	p.operator.run("pool", "idle-checks", "off")
 	exported, asked := p.analyst.finish(kernels.Job{Shards: pairedShards}), p.analyst.finish(kernels.Job{Shards: pairedShards + 1})
-	p.analyst.refused("turned the checks of sealed jobs off", "job", "check", asked.ID)
+	p.analyst.refused("turned the checks of sealed jobs off", "start-checks", asked.ID)
 	stopMachines()
 	p.operator.run("pool", "idle-checks", "on")
-	contains(t, p.analyst.run("status", asked.ID), "0 of", "tidepool job check "+asked.ID)
+	contains(t, p.analyst.run("status", asked.ID), "0 of", "tidepool start-checks "+asked.ID)
 	if check, stands := p.checkSeal(p.analyst.export(exported.ID)); !stands || !check.Checks.Asked || check.Checks.Left != exported.Checks.Left {
 		t.Errorf("after an export the checks are %+v", check.Checks)
 	}
-	contains(t, p.analyst.run("job", "check", asked.ID), "the rest are under way")
+	contains(t, p.analyst.run("start-checks", asked.ID), "the rest are under way")
 	contains(t, p.operator.run("audit-log"), "asked for the checks of")
 }
