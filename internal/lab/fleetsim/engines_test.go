@@ -20,7 +20,6 @@ func TestNoMiscompileStandsAndNobodyIsCaughtForIt(t *testing.T) {
 		"in wazero, which only checks":  func(trial *Trial) { trial.Engine = sandbox.Wazero },
 		"in wazero, on most machines":   func(trial *Trial) { trial.Engine, trial.WithoutCgo = sandbox.Wazero, 0.8 },
 		"beside other builds":           func(trial *Trial) { trial.WithoutCgo, trial.Older = 0.1, 0.3 },
-		"among three owners":            func(trial *Trial) { trial.Agents, trial.Shards = 3, 30 },
 		"in a vouched job":              func(trial *Trial) { trial.Vouched, trial.EveryBlock = 0.3, true },
 	} {
 		trial := trialOf(Standard, Miscompile, 0)
@@ -29,6 +28,26 @@ func TestNoMiscompileStandsAndNobodyIsCaughtForIt(t *testing.T) {
 		risk := riskOf(t, trial, jobs)
 		if risk.Undisputed+risk.Slandered+risk.Stuck+risk.Caught+risk.Framed > 0 || !maps.Equal(risk.Blamed, map[string]int{string(trial.Engine): jobs}) {
 			t.Errorf("%s: %+v", name, risk)
+		}
+	}
+}
+
+// If two of the three vanish without a word, the trial of a sealed job waits for them for days. No other wait is allowed.
+func TestNoMiscompileStandsAmongThreeOwners(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const jobs = 30
+	for _, mayVanish := range []bool{false, true} {
+		trial := trialOf(Standard, Miscompile, 0)
+		trial.Agents, trial.Shards, trial.BadShards, trial.Engine = 3, 30, 1, sandbox.Wasmtime
+		mayWait := 1
+		if !mayVanish {
+			trial.Day.Fleet.LeavePerHour, mayWait = 0, 0
+		}
+		risk := riskOf(t, trial, jobs)
+		blamed := map[string]int{string(trial.Engine): jobs - risk.Stuck}
+		if risk.Stuck > mayWait || risk.Undisputed > risk.Stuck || risk.Slandered+risk.Caught+risk.Framed > 0 || !maps.Equal(risk.Blamed, blamed) {
+			t.Errorf("with machines that may vanish (%v): %+v", mayVanish, risk)
 		}
 	}
 }
