@@ -20,6 +20,16 @@ The pool already added up a job's first pages as they doubled, to find overflows
 
 No value holds a reason or a log, which would tie the result hash to the wording of messages. So a pool cannot show why a shard failed. `tidepool shard` runs it again.
 
+## What was measured
+
+All on two shared cores, with the kernel of the test vectors.
+
+| Run | Result |
+|---|---|
+| `scenarios/bad-shards-among-liars.py` at 2,000,000 shards: 20 bad, 5 liars among 40 agents of one platform, and a coordinator killed | Sealed in 149 s and 4.0 runs a shard. It named exactly the 20, and replayed. |
+| 2,000,000 shards, of which 100,007 is one too many | It failed there, with 117,152 accepted. |
+| CPU time of `run` for 100,000 empty shards, the median of 15 by turns | 1.61 s before, 1.57 s after, and 1.65 s with 20 failures. Each ranged over about 0.25 s. |
+
 ## What was easy to miss
 
 - The replayer for Node took a source that makes the wrong file for the reading shard's own failure. With an allowance, a forged export could then have passed. That is now an error of its own, with a vector.
