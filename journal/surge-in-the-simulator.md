@@ -81,7 +81,19 @@ Larger blocks are no cure by themselves. Each analyst has one job, and with leas
 
 **The real core at 400,000 agents** took 25 µs for each vote: 6 to take it, 12 to apply it and draw its confirmer, and 6 in ticks. Its profile was flat, and most of it was waiting for memory. So we took fewer votes, and did not make each cheaper.
 
+These are whole runs of `tidelab sim surge`, with its small jobs. Every job ended, with the right result, but for the first run, which was stopped before its last jobs had.
+
+| | Busy in the rush | Whole fleet | 15 s after the death; the next two minutes | Votes taken again; at 90% | Fleet's time lost |
+|---|---|---|---|---|---|
+| With only the changes above | 99% | 99% | 97%; 96% | | about 4 s |
+| With larger pages, and later checks left to idle machines | 99% | 90% | 85%; 91% | 1.8 s; 2.6 s | none |
+| With later rules for hints and a job's end too, seeds 1 and 2 | 99% | 96% | 92 and 87%; 88 and 94% | 1.8 s; 2.6 and 2.3 s | 10 and 4 s |
+
+The last row takes 3.04 times the offered work for each accepted shard, where the changes above took 3.5. So it does more, though it is less busy.
+With `--agents 400000`, and only the changes above, the fleet was 98% busy through the rush. That took half an hour, and the run was then stopped.
+
 ## What is left
 
+- The fleet is under 95% busy for minutes after the leader's death.
 - A rush of two minutes leaves the fleet 84% busy while it lasts. Blocks that were cut for a small fleet are confirmed by a large one.
 - The simulator charges nothing for a turn at the lock, and so missed [what stopped the surge on real hosts](overload.md#small-entries-starved-the-log).
