@@ -1,5 +1,7 @@
 # An early look
 
+Since changed: [stretch-near-its-floor](stretch-near-its-floor.md) has those blocks go ahead sooner, and buy third votes later.
+
 ## The problem
 
 Provisional outputs cover a job's first shards, as far as all are done. They must be such a prefix, since the shards that finish first are the small floods.
