@@ -15,13 +15,15 @@ const (
 	// A job that cannot go on without its caught workers fails once they have been wrong mostRelapses times.
 	// A machine that is wrong on one run in 500 needs so many tries at its probation once in 10,000 times.
 	mostRelapses = 20
+	// While most are caught, a job that settles under trickleShards for each machine in its longest wait stands still. That is a fifth of its pace.
+	trickleShards = 2
 )
 
 // relapses counts the wrong answers on probation since a job last had voters enough.
 type relapses struct {
 	count     int
-	since     float64 // or since it last settled a block
-	unsettled uint64  // the job's shards, when it was last tended
+	since     float64 // or since it last advanced
+	unsettled uint64  // the job's shards, as of then
 }
 
 // probationLease gives a caught worker a block whose answer is known. That is a new one each
@@ -85,9 +87,14 @@ func (d *Dispatcher) giveUpOnNoise(w *work) {
 			d.fail(w, &t.span.Start, cause+", and all have voted on this shard without a winner: invite another owner")
 		}
 	}
-	r := &w.relapses
-	advances := w.job.Unsettled() < r.unsettled
-	r.unsettled = w.job.Unsettled()
+	r, least := &w.relapses, uint64(1)
+	if d.ledger.Noisy() && w.roster.census.mostlyCaught {
+		least = max(least, uint64(trickleShards*w.roster.Size()))
+	}
+	advances := w.job.Unsettled()+least <= r.unsettled
+	if advances || !lacksVoters || w.job.Unsettled() > r.unsettled {
+		r.unsettled = w.job.Unsettled()
+	}
 	switch {
 	case !lacksVoters:
 		r.count, r.since = 0, d.now
