@@ -322,8 +322,12 @@ func (r *round) list(blocks []ledger.OwedBlock) {
 }
 
 func (r *round) uphold(c *check, index uint64) {
-	page := r.pages[c.Page]
-	page.upheld = append(page.upheld, c.Upheld(c.agent.ID(), index))
+	// On a busy pool even a small page may take hours. It is cheap to log block by block, so a new leader need not repeat it.
+	if page, upheld := r.pages[c.Page], c.Upheld(c.agent.ID(), index); r.job.HasEnlargedPages() {
+		r.report.Upheld = append(r.report.Upheld, upheld)
+	} else {
+		page.upheld = append(page.upheld, upheld)
+	}
 	r.report.Runs += c.Span.Size()
 	r.crewShards += float64(c.Span.Size())
 	r.finish(c)

@@ -54,7 +54,8 @@ func (book *jobBook) CheckProgress(j *Job) (p CheckProgress, known bool) {
 			return CheckProgress{}, false
 		}
 		for _, checks := range j.record.Checks {
-			p.Done, p.Left = p.Done+checks.Done, p.Left+checks.Shards
+			partly := min(checks.Partly, max(checks.Shards, 1)-1) // some are left until the last page is finished
+			p.Done, p.Left = p.Done+checks.Done+partly, p.Left+checks.Shards-partly
 			p.Asked = p.Asked && (checks.Shards == 0 || j.ChecksAskedBy() != "")
 		}
 	}

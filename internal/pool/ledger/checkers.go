@@ -59,6 +59,9 @@ func (l *Ledger) noteCheckers(j *Job, report *schema.Checked) (unfinished map[ui
 			l.thaw(p)
 			// An earlier sampler may have run an engine that has since proved faulty.
 			if b, _ := p.search(span); b != nil && (b.Checker == 0 || report.Kind == secondEngine) {
+				if j.HasEnlargedPages() && b.checkerOf(report.Kind) == 0 {
+					j.checksOf(report.Kind).Partly += l.owed(j, report.Kind, OwedBlock{Span: span, onTwo: b.OnTwo})
+				}
 				b.setChecker(report.Kind, upheld.Worker)
 				l.noteVote(p, vote{Worker: upheld.Worker})
 				l.saveBlock(p, b)

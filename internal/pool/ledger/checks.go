@@ -65,8 +65,8 @@ type OwedBlock struct {
 	// Tried is the engine that the check is to try, if it is of that kind.
 	Tried quorum.Engine
 
-	onTwo      bool
-	soleEngine quorum.Engine
+	onTwo, sampled bool
+	soleEngine     quorum.Engine
 }
 
 // IsUpheldBy reports whether a hash is that of the sealed answer. A failure has none.
@@ -105,6 +105,7 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 		blocks[i].Shards, blocks[i].Met = l.owed(j, kind, b), b.Met && kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE
 		if kind == secondEngine {
 			blocks[i].Tried = j.engineAgainst(b.soleEngine)
+			blocks[i].Met = b.sampled && j.HasEnlargedPages() && j.SampleEdition() == 0 // or its sampler may have run a faulty engine
 		}
 		if kind == fourthVote {
 			blocks[i].Met = l.ownersAmong(b.Backers) > quorum.Full+int(bit(j.record.Alarmed))
@@ -127,7 +128,7 @@ func (l *Ledger) listRemembered(j *Job, checks *schema.Checks, cursor *CheckCurs
 			l.addBackers(&archived, j, b)
 			owed := OwedBlock{Span: spanOf(b), Page: cursor.page, Fingerprint: [fingerprintBytes]byte(winnerOf(b).Hash[:]), Since: l.pool.Applied, onTwo: b.OnTwo}
 			owed.takeBackers(&archived, 0)
-			owed.soleEngine = soleEngineOf(b)
+			owed.soleEngine, owed.sampled = soleEngineOf(b), b.checkerOf(secondEngine) != 0
 			owed.Met = b.Checker != 0 || b.OnTwo && b.Settled && len(b.Votes) >= quorum.Full && l.tally(j, b).Backers >= quorum.Full
 			blocks = append(blocks, owed)
 		}
@@ -202,6 +203,7 @@ func (l *Ledger) noteChecked(report *schema.Checked) error {
 	for i, page := range report.Pages {
 		if page < reduce.MaxKept && !hasBit(checks.Pages, int(page)) && !unfinished[page] {
 			forgetLapse(checks, page)
+			checks.Partly -= min(report.Shards[i], checks.Partly)
 			checks.Pages = append(checks.Pages, make([]byte, max(int(page)/8+1-len(checks.Pages), 0))...)
 			checks.Pages[page/8] |= 1 << (page % 8)
 			l.countChecked(checks, report.Shards[i])
@@ -209,7 +211,7 @@ func (l *Ledger) noteChecked(report *schema.Checked) error {
 	}
 	if report.Done && len(unfinished) == 0 || checks.Shards == 0 {
 		l.countChecked(checks, checks.Shards)
-		checks.Pages, checks.Lapses = nil, nil
+		checks.Partly, checks.Pages, checks.Lapses = 0, nil, nil
 	}
 	j.record.Runs += report.Runs
 	l.saveJob(j)

@@ -40,10 +40,15 @@ func (j *Job) LeastLevel() reduce.LeastLevel { return reduce.LeastLevel(j.record
 
 // SealedLeastLevel is zero if that gives the same pages, since older releases read only such an export.
 func (j *Job) SealedLeastLevel() reduce.LeastLevel {
-	if j.pageLevel == reduce.KeptLevel(j.contract, j.contract.Shards) {
+	if !j.HasEnlargedPages() {
 		return 0
 	}
 	return j.LeastLevel()
+}
+
+// HasEnlargedPages reports whether the job's least level has made its pages larger. They then have at most 64 shards.
+func (j *Job) HasEnlargedPages() bool {
+	return j.pageLevel > reduce.KeptLevel(j.contract, j.contract.Shards)
 }
 
 // KeptLevel returns the level of the pages that the job would have, were it cut to so many shards.

@@ -4353,7 +4353,9 @@ func (x *Recount) GetPairs() bool {
 // How far a job's checks of one kind have come.
 type Checks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  CheckKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tidepool.schema.CheckKind" json:"kind,omitempty"`
+	// About how many of its shards have had their checks, in enlarged pages that are not finished. It only shows progress.
+	Partly uint64    `protobuf:"varint,1002,opt,name=partly,proto3" json:"partly,omitempty"`
+	Kind   CheckKind `protobuf:"varint,1,opt,name=kind,proto3,enum=tidepool.schema.CheckKind" json:"kind,omitempty"`
 	// The shards that have yet to be checked.
 	Shards uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// A bit for each page that is done, from the lowest bit of the first byte on. It is empty again once all are.
@@ -4393,6 +4395,13 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Checks) GetPartly() uint64 {
+	if x != nil {
+		return x.Partly
+	}
+	return 0
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -6262,8 +6271,9 @@ const file_record_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\bR\aarchive\x12\x15\n" +
-	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"\xac\x01\n" +
-	"\x06Checks\x12.\n" +
+	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"\xc5\x01\n" +
+	"\x06Checks\x12\x17\n" +
+	"\x06partly\x18\xea\a \x01(\x04R\x06partly\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x14\n" +
 	"\x05pages\x18\x03 \x01(\fR\x05pages\x12/\n" +

@@ -1227,6 +1227,7 @@ func (m *Checks) CloneVT() *Checks {
 		return (*Checks)(nil)
 	}
 	r := new(Checks)
+	r.Partly = m.Partly
 	r.Kind = m.Kind
 	r.Shards = m.Shards
 	r.Done = m.Done
@@ -5614,6 +5615,13 @@ func (m *Checks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Partly != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partly))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Lapses) > 0 {
 		for iNdEx := len(m.Lapses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lapses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8633,6 +8641,9 @@ func (m *Checks) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Partly != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Partly))
 	}
 	if m.Done != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Done))
@@ -19354,6 +19365,25 @@ func (m *Checks) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1002:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partly", wireType)
+			}
+			m.Partly = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Partly |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Done", wireType)
@@ -33368,6 +33398,25 @@ func (m *Checks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1002:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partly", wireType)
+			}
+			m.Partly = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Partly |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Done", wireType)
