@@ -114,6 +114,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [larger-pages](larger-pages.md) | How can a small job take few votes on a busy pool, and still end as soon on an idle one? |
+| | [shared-costs](shared-costs.md) | Which costs can jobs and waiting clients share, and what held a busy leader's votes up? |
 | | [small-jobs-cost](small-jobs-cost.md) | What does a small job cost the coordinators, and which part could go? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
 | | [separate-hosts](separate-hosts.md) | What do the surge and the day's mix show on hosts of their own? |
@@ -147,6 +148,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [service-accounts](service-accounts.md) | Under which account does the service run? |
 | | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
 | Analysts | [stopping-early](stopping-early.md) | How does a job end early, and keep its votes? |
+| | [large-sweeps](large-sweeps.md) | How does the pool take 10,000 variants at once, and show them without a walk? |
 | | [sets-of-jobs](sets-of-jobs.md) | How does the pool know a study or a sweep as one thing, and a source that is only screened? |
 | | [sweeps](sweeps.md) | How are many variants of a job run and compared? |
 | Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |

@@ -37,7 +37,7 @@ A sign of life gives the client new patience. For a read that went too far: with
 
 | Option | Why, or why not |
 |---|---|
-| Keep each set's totals up to date | Not built. A set's row also needs the dispatcher's forecast and a follower's opinion, and both go through all its jobs. Its totals differ by reader too. |
+| Keep each set's totals up to date | Not built. A set's row also needs the dispatcher's forecast and a follower's opinion, and both go through all its jobs. Its totals differ by reader too. It was [built later](large-sweeps.md#totals). |
 | Stream the news | It needs a new client, and those of 0.7.0 must not stop the pool either. |
 | Share one answer among waiters | It helps only those who wait for the same thing. |
 | **Wake a waiter at the end, and budget the reports of progress** | Built. It bounds the cost of all waiters together, whatever they wait for, and clients of 0.7.0 take the longer holds as they are. |
