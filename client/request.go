@@ -33,7 +33,7 @@ const LifeHeader = "Tidepool-Show-Life"
 // LifeAsTold is the value of [LifeHeader] from a client that heeds [NextLifeHeader].
 const LifeAsTold = "as-told"
 
-// NextLifeHeader, in an interim answer, gives the most seconds until the next.
+// NextLifeHeader is in an interim answer, and gives the most seconds until the next.
 const NextLifeHeader = "Tidepool-Next-Life"
 
 // ResumeHeader has the size and the SHA-256 of the start of an export that the

@@ -94,7 +94,7 @@ func (b browser) holdAnswer(method, path string, ask func()) (release func()) {
 	b.evaluate(fmt.Sprintf(`((usual) => {
 		window.release = undefined;
 		window.fetch = async (url, options) => {
-			if ((options.method ?? "GET") !== %q || !url.endsWith(%q)) return usual(url, options);
+			if ((options.method ?? "GET") !== %q || !url.replace(/\?jobs=\d+$/, "").endsWith(%q)) return usual(url, options);
 			window.fetch = usual;
 			const response = await usual(url, options), body = await response.json();
 			await new Promise((resolve) => window.release = resolve);

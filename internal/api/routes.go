@@ -57,6 +57,16 @@ func ofOwnJob(serve func(*server, *call, snapshot) (any, error)) handler {
 	}
 }
 
+// inOwnSet refuses another's set as any change of a job is refused, whatever the body says.
+func inOwnSet[T any](serve func(*server, *call, T) (any, error)) func(*server, *call, T) (any, error) {
+	return func(s *server, c *call, body T) (any, error) {
+		if _, err := s.ownJob(c); err != nil {
+			return nil, err
+		}
+		return serve(s, c, body)
+	}
+}
+
 var routes = []route{
 	{http.MethodGet, "/me", analysts | operators | page, (*server).getMe},
 	{http.MethodPost, "/session", analysts | operators, (*server).signIn},
@@ -71,8 +81,8 @@ var routes = []route{
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
 	{http.MethodPost, "/sets", analysts, withBody((*server).openSet)},
 	{http.MethodGet, "/sets", analysts, (*server).findSet},
-	{http.MethodPost, "/sets/{job}/forecast", analysts, withBody((*server).tellForecast)},
-	{http.MethodPost, "/sets/{job}/variants", analysts, withBodyOf(maxVariantsBytes, (*server).submitVariants)},
+	{http.MethodPost, "/sets/{job}/forecast", analysts, withBody(inOwnSet((*server).tellForecast))},
+	{http.MethodPost, "/sets/{job}/variants", analysts, withBodyOf(maxVariantsBytes, inOwnSet((*server).submitVariants))},
 	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
 	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},

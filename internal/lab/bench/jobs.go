@@ -85,7 +85,7 @@ func (o observer) watchWaiters(ctx context.Context) error {
 		waiters.Go(func() error {
 			_, err := o.analysts[i%len(jobs)].Wait(waiting, jobs[i%len(jobs)].ID, nil)
 			if waiting.Err() != nil {
-				return nil
+				return ctx.Err()
 			}
 			return cmp.Or(err, errors.New("a paused job has ended"))
 		})
