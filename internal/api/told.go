@@ -38,11 +38,11 @@ func (s *server) tellForecast(c *call, told client.Forecast) (any, error) {
 	})
 }
 
-// addTo puts a set's in its row, whose time is that of its jobs so far.
+// addTo puts a set's in its row, in place of the time of its jobs so far.
 func (t toldEnds) addTo(row *client.Job, v setView) {
 	end, r := t[v.set.ID()], v.set.Record()
 	if left := time.Until(end.at); left > 0 && end.run == r.Began && r.MoreToCome && !v.Partial {
-		row.SecondsLeft, row.Members.Covers = max(row.SecondsLeft, left.Round(time.Millisecond).Seconds()), client.WholeSet
+		row.SecondsLeft, row.Members.Covers = left.Round(time.Millisecond).Seconds(), client.WholeSet
 		if end.atLeast {
 			row.Members.Covers = client.ForeseenJobs
 		}

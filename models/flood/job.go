@@ -51,6 +51,8 @@ type Job struct {
 	plots []sim.Plot // at which the study reads its floods
 	water []standing // of each shard
 
+	// worked is the shards that a pool's runs so far amount to at least. It runs ahead of those that are done, which wait for all their votes.
+	worked float64
 	// firstYears is set in the jobs that solve the baseline's years.
 	firstYears *firstYears
 	// interimFiles, if it is not nil, wants to read the first shards' files now and then while the job runs.

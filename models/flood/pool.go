@@ -165,6 +165,8 @@ func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
 func (p *Pool) wait(ctx context.Context, job *Job) error {
 	looks := newLooks(job)
 	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) {
+		const usualMostRuns = 3
+		job.worked = min(float64(now.Runs)/usualMostRuns, float64(job.File.Contract.Shards))
 		p.Progress.tell(job, now.Progress(), now.Waiting)
 		p.tellOutlook(ctx)
 		if now.Waiting == "" && now.Screened > 0 {

@@ -37,8 +37,8 @@ type Tracker struct {
 
 	mu            sync.Mutex
 	begun         map[*Job]bool
-	done          map[*Job]uint64 // shards
-	floods, years workRate        // the second is of fast mode's, which take no floods
+	done          map[*Job]float64 // shards
+	floods, years workRate         // the second is of fast mode's, which take no floods
 	foretold      workload
 	floodsPerYear float64
 	likelyYears   float64
@@ -56,7 +56,7 @@ type workDone struct {
 // NewTracker returns one that lacks only its Runner.
 func NewTracker(s *study.Study) *Tracker {
 	return &Tracker{
-		study: s, now: time.Now, begun: map[*Job]bool{}, done: map[*Job]uint64{},
+		study: s, now: time.Now, begun: map[*Job]bool{}, done: map[*Job]float64{},
 		foretold: workloadOf(s), floodsPerYear: float64(2+len(s.Reaches)) / 2, likelyYears: float64(s.Years),
 	}
 }
@@ -88,7 +88,7 @@ func (t *Tracker) Run(ctx context.Context, job *Job) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.done[job] = job.File.Contract.Shards
+	t.done[job] = float64(job.File.Contract.Shards)
 	return nil
 }
 
@@ -136,9 +136,10 @@ func (t *Tracker) take(brief *study.Study, found Scenario, running uint64) {
 }
 
 // Note takes how many of a job's shards are done. What it first hears of a job was done before, and says nothing of the pace.
-func (t *Tracker) Note(job *Job, done uint64) {
+func (t *Tracker) Note(job *Job, shards uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	done := max(float64(shards), job.worked)
 	before, rate := done, &t.floods
 	if shards, known := t.done[job]; known {
 		before = shards
@@ -147,7 +148,7 @@ func (t *Tracker) Note(job *Job, done uint64) {
 		rate = &t.years
 	}
 	t.begun[job], t.done[job] = true, max(done, before)
-	rate.add(t.now(), float64(max(done, before)-before)*t.shardWork(job))
+	rate.add(t.now(), (max(done, before)-before)*t.shardWork(job))
 }
 
 // shardWork returns that of one of a job's shards: in floods, or in fast mode's years.
@@ -168,35 +169,46 @@ func costOfYear(floods float64) float64 { return 1 + float64(furtherFlood*(flood
 func (t *Tracker) Outlook() Outlook {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	fixed, others, years, yearsBegun := t.foretold.before, 0.0, float64(t.likelyYears*float64(t.foretold.years)), false
+	foretold, others, years := t.foretold.before, 0.0, float64(t.likelyYears*float64(t.foretold.years))
+	yearsBegun, solving := false, false
 	for job := range t.begun {
-		switch done := t.done[job]; job.task() {
-		case sim.Flows, sim.Maps, sim.Split, sim.Probe:
-			fixed -= float64(float64(done) * t.shardWork(job))
+		done := t.done[job]
+		left := float64((float64(job.File.Contract.Shards) - done) * job.cost)
+		switch job.task() {
 		case sim.Fast, sim.Solve:
-			years, yearsBegun = years-float64(done*job.number(1)), true
-		default:
-			others += float64(float64(job.File.Contract.Shards-done) * t.shardWork(job))
+			years, yearsBegun = years-float64(done*float64(job.number(1))), true
+			continue
+		case sim.Flows, sim.Maps, sim.Split, sim.Probe:
+			foretold -= float64(float64(job.File.Contract.Shards) * job.cost)
 		}
+		others, solving = others+left, solving || left > 0
 	}
-	outlook, floods, seconds := t.found, max(fixed, 0)+others, 0.0
+	if yearsBegun && !solving { // so the rest were not needed
+		foretold = 0
+	}
+	outlook, floods, seconds := t.found, max(foretold, 0)+others, 0.0
 	outlook.AtLeast = t.study.Precision != 0
 	_, local := t.Runner.(Local)
-	switch pace := t.years.pace(t.now()); {
-	case t.study.Mode == sim.Fast && pace > 0:
+	// The first shards of a job end together, so the years go by their latter half. The floods before them differ too much for that.
+	share := 1.0
+	switch pace := t.years.pace(t.now(), latterHalf); {
+	case t.study.Mode == sim.Fast && pace > 0 && !solving: // or else floods hold up the years, which says nothing of their pace
 		seconds = max(years, 0) / pace
 	case t.study.Mode == sim.Full && (local || yearsBegun): // a few dozen floods do not show what a large pool can do
 		floods += float64(max(years, 0) * costOfYear(t.floodsPerYear))
+		share = latterHalf
 	default:
 		outlook.AtLeast = true
 	}
-	if pace := t.floods.pace(t.now()); pace > 0 {
+	if pace := t.floods.pace(t.now(), share); pace > 0 {
 		seconds += floods / pace
 	}
 	const longest = 1e9 // seconds, which a Duration holds
 	outlook.Left = time.Duration(min(seconds, longest) * float64(time.Second))
 	return outlook
 }
+
+const latterHalf = 0.5
 
 func (r *workRate) add(now time.Time, work float64) {
 	if last := len(*r) - 1; last >= 0 {
@@ -207,13 +219,13 @@ func (r *workRate) add(now time.Time, work float64) {
 	*r = append(*r, workDone{now, work})
 }
 
-// pace returns the work of a second, over the latter half of what is done. The start is slower, and a job's first shards end together.
-func (r workRate) pace(now time.Time) float64 {
+// pace returns the work of a second, over the latest share of what is done.
+func (r workRate) pace(now time.Time, share float64) float64 {
 	const leastWork = 3 // one flood's time is mostly that of starting
 	if len(r) == 0 || r[len(r)-1].work < leastWork {
 		return 0
 	}
 	done := r[len(r)-1].work
-	from := r[max(slices.IndexFunc(r, func(w workDone) bool { return 2*w.work > done })-1, 0)]
+	from := r[max(slices.IndexFunc(r, func(w workDone) bool { return w.work > (1-share)*done })-1, 0)]
 	return (done - from.work) / max(now.Sub(from.at), time.Second).Seconds()
 }
