@@ -180,6 +180,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [flood-ripples](flood-ripples.md) | Why did deep water ripple, and what calms it? |
 | | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-step-in-assembly](flood-step-in-assembly.md) | Where does a whole study's time go, and what is left to gain? |
+| | [flood-solve-once](flood-solve-once.md) | How do other buildings need no new floods? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [lean-stand-ins](lean-stand-ins.md) | How does a benchmark measure the pool, and not its fleet? |

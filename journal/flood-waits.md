@@ -23,13 +23,48 @@ with sigma 0.5), so the kernel's own time does not count. The old and the new cl
 
 A scenario's next job is now submitted within the second in which its last was sealed.
 
-## What is left
-
-Each round needs the last one's outputs, and takes a slow shard run twice. Solving a ladder twice as fine in one round would save a round on an idle pool, but cost a local run a third more, and a study must have the same
-contracts in both places. An analyst with a large pool can choose that: raise `flows.sizes` and set `flows.extra_sizes = 0`.
-
-Locally two jobs run at once, so that one fills the cores that the other's last floods leave idle.
-
-## The losers' code
-
 Commit 3b59861 has all three waits, and e03e325 has the second and third alone.
+
+## The checks' chain
+
+Release 0.7.0 added checks, and each was another job in a chain. Muncie with a levee and a buy-out had 34 jobs. Of its 133 s on five cores, the last 75 were seven floods on halved cells, one after another.
+
+| Chain | Was | Is |
+|---|---|---|
+| A levee's check | the ladder, extra floods, three halved floods, and seven steps to its topping | ten fixed floods at once, and two steps of five floods |
+| The cells' check | halved cells, then whole ones | both at once |
+| Observed floods | before all others | beside them; only the years wait, and their refusal comes first |
+| The calm days | the extra floods, the yearly one, and up to five days in turn | the even floods, the yearly one, and all days at once |
+| Reaches alone | after the years | beside them, if there are at most four |
+
+So a study has three rounds of floods, which `TestAStudyHasThreeRoundsOfFloods` counts on a made-up clock. These have more: a sub-grid's two rounds of pilots, a precision's rounds, trial years, deeper marks, a tide that hides a calm day's flow, and more than four reaches.
+
+The shorter chain costs CPU time: Muncie solves 30 floods on halved cells where it solved 23. By itself it gained next to nothing on five busy cores, at 126 s. Solving a ladder twice as fine in one round would save the second round, but cost a third more. An analyst with a large pool can choose that: raise `flows.sizes` and set `flows.extra_sizes = 0`.
+
+Locally two jobs ran at once, so two slow shards could idle every other core. Jobs now share the cores shard by shard, and the rarest floods start first.
+
+## The slow shards
+
+Halved cells cost eight times as much, but two of five such floods took 20 s where the others took 2. Their cells were not the cause. A steady flood that has just topped a bank trickles into the land behind it, and runs on for up to 96 hours in place of 12, stepping its whole river.
+
+So a flood now skips ahead while level water rises steadily. These are twelve such floods at Muncie, against the same with no skip.
+
+| A skip raises | Steps | Worst depth at a building | Worst loss |
+|---|---|---|---|
+| nothing | 1,659,000 | | |
+| each cell by its own rise, for up to 1.5 hours (557eec68's parent) | 1,083,000 | 7 cm | 0.14% |
+| the same for 3 hours, and on less evidence | 792,000 | 15 cm | 0.68% |
+| each level pool as a whole (557eec68) | 553,000 | 9 cm | 0.35% |
+| **that, with the clock kept by the water, and time to fall back** | 577,000 | 4 cm | 0.35% |
+
+In the last row, ten floods agree to a millimetre, which is the rounding of a kept level. The other two are still filling at their ends. Uneven rises set a pool rocking, which then hid its next rise. Keeping the clock by the hours skipped left a spreading polder 2% short, as the first test of it showed. No flood with a breach or a culvert skips, and none does in its first 12 hours, which are now about half of the steps.
+
+With the skip, that Muncie took 50 s and 240 CPU-seconds on five cores, where it had taken 133 and 367. On a new pool of four agents, which runs each shard three times, it took 275 and 266 s. That is bound by the agents' CPU time. The machine's load was 50 to 80 on 32 cores, and the servers shared those five.
+
+## The forecast
+
+One count of a study's floods, each weighed by its cells, serves `estimate` and the time left. `estimate` said 281 s for the first of those two runs. For the second it said 462 s, having timed its floods at a worse moment.
+
+Only the command knows of the jobs to come, so it tells the leader its time left, which the leader keeps in memory. An entry in the log every two seconds would buy nothing but a few seconds after a fail-over.
+
+In the second run, the time that `status` showed was within 30% of the truth from half-way on, but for the last 15 s. In the first half it was up to 3.7 times too long. The rarest floods start first, and the count takes them to cost what the others do. A set's share that is done still goes by its jobs and shards, and not by its work.
