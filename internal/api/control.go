@@ -211,7 +211,11 @@ func (s *server) extend(c *call, extension client.Extension) (any, error) {
 	}
 	terms, order := *parent.contract, parent.record.Order
 	// It takes over its base's rows with no vote, so nothing else would count them before they are stored.
-	order.ConcatBytes = max(order.ConcatBytes, room.RowBytesEach(&terms, parent.record.KeptBytes))
+	resultBytes := parent.record.KeptBytes
+	if parent.record.Bulky { // that counts only its root, since its subtrees are objects, and they have the same rows again
+		resultBytes *= 2
+	}
+	order.ConcatBytes = max(order.ConcatBytes, room.RowBytesEach(&terms, resultBytes))
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
 	settings := &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns}
 	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings})
