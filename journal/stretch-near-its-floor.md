@@ -5,6 +5,25 @@ The checks of the first job's seal took 1.1. On an honest fleet the rest was 0.2
 
 Unless a row says otherwise, the figures are of `field` on 500 agents at its true pace. Trials used seeds from 101 on, and the targets' seeds only for the result. The trials' switches and the losing rules were not committed.
 
+## The result
+
+| `tidelab sim stretch`, 8 seeds: median (worst) | Before | After | Target |
+|---|---|---|---|
+| `field --agents 500 --speed-up 1 --jobs 2`, the second job | 3.76 (3.81) | 2.60 (3.01); over 24 seeds 2.51 (3.22) | 2.5 |
+| `desktops --agents 2000 --jobs 3`, the third job | 4.53 (4.58) | 3.35 (3.48) | 3.25 |
+| The same at `paired` | not run | 2.47 (2.58) | 2.35 |
+
+A new pool's first `field` job had provisional outputs for 0.21 of its shards at half of its wait. Afterwards the median was 0.21 on those seeds, but 0.06 on 16 others.
+
+| `tidelab sim trust`: before; after | An idle leader | A busy one |
+|---|---|---|
+| `plotter --agents 4000 --shards 10000 --share 0.02 --fleet field --tactics tail --seed 1001`: wrong jobs of 100 | 2; 2 | 3; 0 |
+| Their exact odds of wins by two, summed | 3.28; 3.32 | 3.56; 3.38 |
+| `same-bug --agents 200 --shards 510 --share 0.1`: wrong jobs of 2,000 | 3; 3 | 2; 1 |
+
+The busy leaders had `--vote-time 250us --votes-per-second 3000`, and `5ms` with `150`. The counts are too few to show a change of under threefold in wins by three.
+One of the idle leader's two later wins stayed undisputed, and two honest machines were marked in that batch.
+
 ## Checks wait for idle slots
 
 One clock for all checks let them take busy slots after ten minutes. Now each seal has its own wait, counted from its date, so a new leader restarts none (`dispatch/checkturns.go`).
