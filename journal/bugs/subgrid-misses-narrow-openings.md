@@ -16,7 +16,7 @@
 
 Both left the worst nearly as bad. The second attempt met the same figures, and found a leak: two cells that touch at a corner pass their water by way of a third, and that way could lead through the opening a second time.
 
-**Fix.** The layout finds each opening on the terrain's own cells (`subgrid/narrows.go`), parts the large cells at its throat, and gives the faces that cross it the friction of the whole opening (`subgrid/openings.go`). The solver's step is as it was. Each of these was needed too:
+**Fix.** The layout finds each opening on the terrain's own cells (`hydro/narrows.go`), parts the large cells at its throat, and gives the faces that cross it the friction of the whole opening (`subgrid/openings.go`). The solver's step is as it was. Each of these was needed too:
 
 | Rule | Without it |
 |---|---|
@@ -42,8 +42,10 @@ Of those 432, 98 were off by over 30%, and one is. Earlier draws had up to 6, al
 
 A test's town behind an underpass lost 25 to 45% too much on cells of 4, and is now within 4%.
 
-**Cost.** Laying out the cells takes about twice as long. On Muncie, cells of 2 miss the depths by 0.033 m where they did by 0.030, and larger ones by about as much as before.
+**Since changed.** [The throat now passes no more than a weir](gap-without-a-sill-passes-too-much.md), on any cells. That replaced the rule of water that grows shallower, and a test that the water widens replaced the rule of half a cell. Another 432 new gaps then passed 0.74 to 1.13, and Muncie's depths were as before either fix.
 
-**What is left** is among [a figure's errors](../flood-errors.md), with thin water. The study prices four floods at the buildings, on the sub-grid and on the finest cells, and doubles their difference. The terrain's own cells have [a fault of their own](gap-without-a-sill-passes-too-much.md) at such a gap.
+**Cost.** Laying out the cells takes about twice as long.
+
+**What is left** is among [a figure's errors](../flood-errors.md), with thin water. The study prices four floods at the buildings, on the sub-grid and on the finest cells, and doubles their difference.
 
 **Tests.** `TestANarrowOpeningPassesTheSameInAnySubgrid`, `TestOpeningsOfManyShapesPassTheSameInAnySubgrid`, `TestNoSubgridClosesAnOpening` and `TestTheErrorOfASubgridTakesInANarrowOpening`.

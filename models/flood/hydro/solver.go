@@ -85,6 +85,7 @@ type solver struct {
 	dry      float32
 	relief   float32 // of a face on no crest
 	stride   int
+	throats  map[int]float64 // nil with a Subgrid, whose sections have them
 
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
 	depth       []float32
@@ -131,7 +132,7 @@ func faceOf(faces vec.Plane, block, axis int) face {
 	return face{faces.From(block*(2*faceLength/vec.Lanes) + axis*faceLength)}
 }
 
-// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest.
+// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest, which is negative in the throat of an Opening.
 const (
 	roughness = iota * vec.Lanes
 	crest
@@ -177,6 +178,8 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 			panic("the sub-grid is not this terrain's")
 		}
 		s.water, s.reached.lay = make([]float32, size), s.laySections
+	} else {
+		s.throats = terrain.throats()
 	}
 	return s
 }
@@ -193,6 +196,9 @@ func (s *solver) lay(block int) {
 			}
 			s.land[block+lane] = 1
 			if f, open := t.Face(row*t.Columns+first+lane, axis, &s.settings); open {
+				if slant, found := s.throats[2*(row*t.Columns+first+lane)+axis]; found {
+					f.Crest = -max(f.Crest, slant)
+				}
 				above := float32(f.Above) + s.dry
 				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+above, positive(float32(-f.Rise))+above
 				ground[roughness+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Crest)

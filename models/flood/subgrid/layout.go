@@ -58,7 +58,7 @@ func New(r *hydro.River, size int) *Layout {
 		l.roughness = make([]float64, len(l.Coarse.Bed))
 	}
 	l.owners, l.lifts = make([]way, len(fine.Bed)), make([]float32, len(fine.Bed))
-	openings := l.findOpenings()
+	openings := fine.Openings()
 	l.fine = l.shut(openings)
 	cutOff := slices.Concat(byRows(l, l.fillBlocks)...)
 	l.adopt(cutOff)
@@ -107,7 +107,7 @@ func (l *Layout) fillBlocks(first, end int) (cutOff []int) {
 		l.fillFromLowest(cell, cells, floors)
 		// An opening is often the lowest place of all. Were it left as a cell by itself, the faces might not join it to both sides.
 		if l.nearOpening[cell] {
-			beyond := slices.DeleteFunc(slices.Clone(cells), func(at int) bool { return l.lifts[at] <= leastFlank })
+			beyond := slices.DeleteFunc(slices.Clone(cells), func(at int) bool { return l.lifts[at] <= hydro.LeastFlank })
 			if len(beyond) > len(cells)/2 {
 				l.fillFromLowest(cell, beyond, floors)
 			}

@@ -20,63 +20,30 @@ import (
 const (
 	// funnel is the friction of the water that gathers before an opening and spreads behind it, as a length in the throat's widths.
 	funnel = 0.5
-	// Water that leaves a long opening freely grows shallower along it. It passes as if it were shallower by this share
-	// throughout, which is 1 − (3/13)^(3/10) by Manning's law.
-	longFall = 0.356
+	// openStep, in metres, is so deep a step before a throat that the rest of its face has no friction.
+	openStep = 20
 )
-
-// An opening is the narrows of one gap, its throat first.
-type opening []narrows
 
 // A passage is a fine face in an opening.
 type passage struct {
-	flank float64
-	width float64 // what it counts for in a coarse face, in fine ones
-	fall  float64 // as [hydro.UsualFall]
-}
-
-// findOpenings gathers the narrows that share cells.
-func (l *Layout) findOpenings() (openings []opening) {
-	all, beside := slices.Concat(byRows(l, l.findNarrows)...), map[int][]int{}
-	for i, n := range all {
-		for _, face := range n.faces {
-			near, far := cellsOf(l.fine, face)
-			beside[near], beside[far] = append(beside[near], i), append(beside[far], i)
-		}
-	}
-	isTaken := make([]bool, len(all))
-	for first := range all {
-		var o opening
-		for waiting := []int{first}; len(waiting) > 0; waiting = waiting[1:] {
-			if i := waiting[0]; !isTaken[i] {
-				isTaken[i], o = true, append(o, all[i])
-				for _, face := range all[i].faces {
-					near, far := cellsOf(l.fine, face)
-					waiting = append(append(waiting, beside[near]...), beside[far]...)
-				}
-			}
-		}
-		if o != nil {
-			slices.SortStableFunc(o, func(a, b narrows) int { return cmp.Compare(len(a.faces), len(b.faces)) })
-			openings = append(openings, o)
-		}
-	}
-	return openings
+	flank  float64
+	length float64 // of its share of the opening's friction, in fine faces
+	slant  float64 // zero unless it is in the throat
 }
 
 // shut returns a terrain with a wall across each throat, as high as its flanks.
-func (l *Layout) shut(openings []opening) *hydro.Terrain {
+func (l *Layout) shut(openings []hydro.Opening) *hydro.Terrain {
 	t := *l.fine
 	t.Weirs, l.nearOpening = slices.Clone(t.Weirs), map[int]bool{}
 	for _, o := range openings {
 		for _, n := range o {
-			for _, face := range n.faces {
-				near, far := cellsOf(&t, face)
+			for _, face := range n.Faces {
+				near, far := t.CellsOf(face)
 				l.nearOpening[l.blockOf(near)], l.nearOpening[l.blockOf(far)] = true, true
 			}
 		}
-		for _, face := range o[0].faces {
-			t.Weirs = append(t.Weirs, hydro.Weir{Face: face, Crest: o[0].flank})
+		for _, face := range o[0].Faces {
+			t.Weirs = append(t.Weirs, hydro.Weir{Face: face, Crest: o[0].Flank})
 		}
 	}
 	slices.SortFunc(t.Weirs, func(a, b hydro.Weir) int { return cmp.Or(cmp.Compare(a.Face, b.Face), cmp.Compare(b.Crest, a.Crest)) })
@@ -87,25 +54,29 @@ func (l *Layout) shut(openings []opening) *hydro.Terrain {
 // findPassages shares each opening's friction among those of its narrows that part two of the solver's cells.
 //
 // For one flow, the drop along a face goes with its length ÷ its width², and a coarse face is Size long.
-func (l *Layout) findPassages(openings []opening) {
+func (l *Layout) findPassages(openings []hydro.Opening) {
 	l.passages, l.mouths = map[int]passage{}, map[int]float64{}
 	for _, o := range openings {
-		drop, partings := funnel/float64(len(o[0].faces)), 0.0
+		drop, partings := funnel/float64(len(o[0].Faces)), 0.0
 		for _, n := range o {
-			width := float64(len(n.faces))
+			width := float64(len(n.Faces))
 			drop += 1 / (width * width)
-			for _, face := range n.faces {
-				if near, far := cellsOf(l.fine, face); l.Owner(near) != l.Owner(far) {
+			for _, face := range n.Faces {
+				if near, far := l.fine.CellsOf(face); l.Owner(near) != l.Owner(far) {
 					partings += 1 / width
 					l.noteMouth(l.Owner(near))
 					l.noteMouth(l.Owner(far))
 				}
 			}
 		}
-		for _, n := range o {
-			length := drop / max(partings, 1) * float64(len(n.faces)*len(n.faces))
-			for _, face := range n.faces {
-				l.passages[face] = passage{n.flank, math.Sqrt(float64(l.Size) / length), max(longFall*(1-1/length), hydro.UsualFall)}
+		for i, n := range slices.Backward(o) { // the throat last, since narrows can share a face
+			length := drop / max(partings, 1) * float64(len(n.Faces)*len(n.Faces))
+			for _, face := range n.Faces {
+				p := passage{flank: n.Flank, length: length}
+				if i == 0 {
+					p.slant = n.Slant
+				}
+				l.passages[face] = p
 			}
 		}
 	}

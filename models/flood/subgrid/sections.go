@@ -141,8 +141,11 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 	for _, c := range contacts {
 		face, _ := l.fine.Face(c.at, c.axis, l.settings)
 		strip := hydro.Strip{Sill: c.sill, Width: 1 / float64(l.Size)}
-		if p, inOpening := l.passages[c.face()]; inOpening && face.Crest == 0 {
-			strip.Step, strip.Width = face.Rise, strip.Width*p.width*math.Sqrt(cmp.Or(manning2, face.Manning2)/face.Manning2)
+		if p, inOpening := l.passages[c.face()]; p.slant > 0 {
+			// A crest's top adds its friction to the weir's loss. That of the throat's own face is within that loss.
+			strip.Step, strip.Width, strip.Crest = openStep, strip.Width/math.Sqrt(max(face.Crest, p.slant)), 1+max(p.length-1, 0)/float64(l.Size)
+		} else if inOpening && face.Crest == 0 {
+			strip.Step, strip.Width = face.Rise, strip.Width*math.Sqrt(float64(l.Size)/p.length*cmp.Or(manning2, face.Manning2)/face.Manning2)
 		} else if across := l.crestBeside(c); face.Crest == 0 && across > 0 && barred {
 			strip.Step, strip.Width, strip.Crest = max(c.sill-l.meanBed(c), 0), strip.Width*sidelong, 1+float64(across-1)/float64(l.Size)
 		} else if face.Crest > 0 {
@@ -161,14 +164,14 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 		}
 		strips = append(strips, strip)
 	}
-	fall := cmp.Or(l.passages[contacts[0].face()].fall, hydro.UsualFall)
+	fall := hydro.UsualFall
 	if strips[0].Crest > 0 {
 		fall = 0
 	}
 	for len(strips) > l.Coarse.Subgrid.Strips() {
 		strips = mergeClosest(strips)
 	}
-	l.Coarse.SetSection(s.cell, s.axis, strips, fall)
+	l.Coarse.SetSection(s.cell, s.axis, strips, fall, slices.ContainsFunc(contacts, func(c contact) bool { return l.passages[c.face()].slant > 0 }))
 	return strips
 }
 

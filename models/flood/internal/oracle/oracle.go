@@ -19,16 +19,23 @@ type Flood struct {
 	river             *hydro.River
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
 	faces             [2][]hydro.Face
+	isThroat          map[int]bool
 }
 
 // New returns the dry river.
 func New(r *hydro.River) *Flood {
 	field := func() []float64 { return make([]float64, len(r.Terrain.Bed)) }
-	f := &Flood{Depth: field(), river: r, speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
+	f := &Flood{Depth: field(), river: r, isThroat: map[int]bool{}, speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
 	for axis := range f.faces {
 		for cell := range r.Terrain.Bed {
 			face, _ := r.Terrain.Face(cell, axis, &r.Settings)
 			f.faces[axis] = append(f.faces[axis], face)
+		}
+	}
+	for _, opening := range r.Terrain.Openings() {
+		for _, face := range opening[0].Faces {
+			f.faces[face%2][face/2].Crest = max(f.faces[face%2][face/2].Crest, opening[0].Slant)
+			f.faces[face%2][face/2].Relief, f.isThroat[face] = 1, true
 		}
 	}
 	return f
@@ -124,6 +131,9 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 	if drop := math.Abs(far - near); face.Crest > 0 && drop > 0 {
 		// Over a crest, the drag must hold this drop to the speed that a weir allows.
 		weir := weirSpeed(h, drop, h+face.Above+max(math.Copysign(1, free)*face.Rise, 0))
+		if f.isThroat[2*from+axis] {
+			weir = min(weir, 2.0/3*math.Sqrt(2.0/3*gravity*h))
+		}
 		k = max(k, dt*gravity*math.Abs(slope)*face.Crest/(weir*weir))
 	}
 	u = 2 * free / (linear + math.Sqrt(linear*linear+4*k*math.Abs(free)))

@@ -1,0 +1,63 @@
+package hydro
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The water that comes to a gap in a bank is nearly still, so it must spend its head on speeding up, even if the gap has no sill.
+// Friction alone would let three times as much through. So the narrowest line of each gap is a crest that passes no more than
+// a free weir would. See journal/bugs/gap-without-a-sill-passes-too-much.md.
+
+// freeWeir is g·head ÷ u² for that flow, u·head, which is 1.705·head^1.5.
+const freeWeir = 27.0 / 8
+
+// An Opening is the narrows of one gap in a bank, which water passes in turn. Its throat, the narrowest, is first.
+type Opening []Narrows
+
+// Openings gathers the narrows that share cells. The terrain must have no Subgrid.
+func (t *Terrain) Openings() (openings []Opening) {
+	all, beside := t.findNarrows(), map[int][]int{}
+	for i, n := range all {
+		for _, face := range n.Faces {
+			near, far := t.CellsOf(face)
+			beside[near], beside[far] = append(beside[near], i), append(beside[far], i)
+		}
+	}
+	isTaken := make([]bool, len(all))
+	for first := range all {
+		var o Opening
+		for waiting := []int{first}; len(waiting) > 0; waiting = waiting[1:] {
+			if i := waiting[0]; !isTaken[i] {
+				isTaken[i], o = true, append(o, all[i])
+				for _, face := range all[i].Faces {
+					near, far := t.CellsOf(face)
+					waiting = append(append(waiting, beside[near]...), beside[far]...)
+				}
+			}
+		}
+		if o != nil {
+			slices.SortStableFunc(o, func(a, b Narrows) int { return cmp.Compare(a.squaredWidth(), b.squaredWidth()) })
+			openings = append(openings, o)
+		}
+	}
+	return openings
+}
+
+func (n Narrows) squaredWidth() float64 { return float64(len(n.Faces)*len(n.Faces)) / n.Slant }
+
+// throats returns the slant of each face that is in one.
+func (t *Terrain) throats() map[int]float64 {
+	slants := map[int]float64{}
+	for _, o := range t.Openings() {
+		for _, face := range o[0].Faces {
+			slants[face] = o[0].Slant
+		}
+	}
+	return slants
+}
+
+// CellsOf returns the two that share a face.
+func (t *Terrain) CellsOf(face int) (near, far int) {
+	return face / 2, face/2 + [...]int{1, t.Columns}[face%2]
+}
