@@ -232,16 +232,28 @@ func (s Survey) Check() error {
 			obstacles, words = append(obstacles, fmt.Sprint(f.Host, " ", f.Holds)), append(words, s.wordFor(f.Host))
 		}
 	}
+	const newest = "Start them on their newest data folders, or restore the pool from the newest that you have"
 	giveUp := "To give up whatever they hold, add --lost " + strings.Join(slices.Concat(s.lost, words), ",")
 	switch found := strings.Join(obstacles, "; "); {
 	case s.Staged && found != "":
 		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
 	case !s.Staged && !areMost(voters):
-		return fmt.Errorf("too few coordinators have sound data folders to go on: %s. Start them on their newest data folders, or restore the pool from the newest that you have", s.unsound())
+		return fmt.Errorf("too few coordinators have sound data folders to go on: %s. %s", s.unsound(), newest)
+	case !s.Staged && s.areAllOld(voters):
+		return fmt.Errorf("the other data folders are no newer than one that is known to be old: %s. %s", s.unsound(), newest)
 	case found != "":
 		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
 	}
 	return nil
+}
+
+// areAllOld reports that none of the voters has more than a copy that is known to be old. Then they lack its later writes too,
+// though their own tallies may not show that, since those can have gone back with them.
+func (s Survey) areAllOld(voters []Finding) bool {
+	return slices.ContainsFunc(s.Findings, func(old Finding) bool {
+		hasMore := func(f Finding) bool { return f.answer.Applied > old.answer.Applied }
+		return old.answer.WentBack && old.answer.Group == s.Group && !slices.ContainsFunc(voters, hasMore)
+	})
 }
 
 // unsound says what the coordinators hold that cannot go on.

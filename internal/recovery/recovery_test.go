@@ -102,7 +102,7 @@ func TestTheSurveyHasTheLatestEpochOfAnyNodeThatIsNotGivenUp(t *testing.T) {
 
 func movedPool() world {
 	members := map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1"}
-	copied := Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Members: members, Voters: members}}
+	copied := Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Applied: 12, Members: members, Voters: members}}
 	return world{"a:1": copied, "b:1": copied, "c:1": copied}
 }
 
@@ -120,7 +120,7 @@ func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
 		"damaged":                   {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
 		"a learner":                 {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
 		"other data":                {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
-		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack = true }) }, "c1", 2},
+		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack, h.Applied = true, 11 }) }, "c1", 2},
 		"a later host that is down": {func(w world) { w.change("c:1", formerly("c4", "d:1")) }, "c4", 3},
 		"a later host that is up": {func(w world) {
 			w.change("c:1", formerly("c4", "d:1"))
@@ -161,13 +161,19 @@ func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
 }
 
 func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
-	w := movedPool()
-	for _, address := range []string{"a:1", "c:1"} {
-		w.change(address, func(h *Holding) { h.WentBack = true })
-	}
-	for _, lost := range [][]string{nil, {"c1", "c3"}} {
-		if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "restore the pool") || strings.Contains(err.Error(), "--lost") {
-			t.Errorf("with %v given up: %v", lost, err)
+	for name, entriesOfOld := range map[string]map[string]uint64{
+		"most are old":              {"a:1": 11, "c:1": 11},
+		"the others are as old":     {"a:1": 12},
+		"the others are even older": {"c:1": 13},
+	} {
+		w := movedPool()
+		for address, entries := range entriesOfOld {
+			w.change(address, func(h *Holding) { h.WentBack, h.Applied = true, entries })
+		}
+		for _, lost := range [][]string{nil, {"c1", "c3"}} {
+			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "restore the pool") || strings.Contains(err.Error(), "--lost") {
+				t.Errorf("%s, with %v given up: %v", name, lost, err)
+			}
 		}
 	}
 }

@@ -8,7 +8,7 @@ This bug is fixed.
 
 **Cause.** [Copies keep their epoch and their rights](../no-guess-of-history.md), and leave it to a witness to halt the pool. Unlike in [a whole host's rollback](rollback-undoes-revocation.md), the coordinator here knew of the loss.
 
-**Fix.** A copy that is behind its tally no longer counts towards the majority that goes on. A minority of those rejoins. With a majority of them `recover` refuses, whatever `--lost` says, and asks for a restore, which ends every right.
+**Fix.** A copy that is behind its tally no longer counts towards the majority that goes on. A minority of those rejoins. With a majority of them `recover` refuses, whatever `--lost` says, and asks for a restore, which ends every right. It also refuses if no other copy holds more than the old one: a tester got the token back with one such copy beside two whole hosts of the same age.
 
 | Option | Why not |
 |---|---|
@@ -17,4 +17,4 @@ This bug is fixed.
 
 **Cost.** Newer disks can be behind their tallies too, if earlier copies of the whole hosts have run in their place. Putting back only those disks now takes a restore. That was first held against this fix, wrongly: the pool that ran meanwhile may have ended a token as well.
 
-**Test.** `scenarios/old-copies-bring-back-a-token.py` and `TestNoWordLetsCopiesGoOnThatAreKnownToBeOld`. Two scenarios that need a pool on old copies now put the tallies back too.
+**Test.** `scenarios/old-copies-bring-back-a-token.py` and `TestNoWordLetsCopiesGoOnThatAreKnownToBeOld`. Two scenarios that need a pool on old copies now put the tallies back too, and `scenarios/newer-disks-alone-need-a-restore.py` pays the cost above.
