@@ -182,7 +182,7 @@ func readParameter(grid table, name string) (texts []string) {
 	if !parameterName.MatchString(name) {
 		grid.fail("%s: a parameter's name is up to 40 letters, digits and _, and starts with no digit", key)
 	}
-	if slices.Contains([]string{"variant", "state", "shards", "job", "result_hash"}, name) {
+	if slices.Contains([]string{"variant", "state", "shards", "failed_shards", "job", "result_hash"}, name) {
 		grid.fail("%s: the sweep's table has a column of its own with that name", key)
 	}
 	values, isList := grid.values[name].([]any)

@@ -80,6 +80,9 @@ func judgeSweep(cmd *cobra.Command, c *contract.Contract, variants []client.Vari
 		}
 		cmd.PrintErrln("warning: the variants differ in their shards:", advice)
 	}
+	if slices.ContainsFunc(variants, func(v client.Variant) bool { return v.State == client.Screened }) {
+		cmd.PrintErrln("warning: some of these values are screened, not sealed")
+	}
 	for _, v := range variants {
 		if v.Missing() != "" {
 			cmd.PrintErrf("warning: shards of variant %d are missing: %s\n", v.Number, v.Missing())

@@ -41,6 +41,18 @@ def test_a_table_says_that_shards_are_missing(job_file: JobFile) -> None:
             assert read()["failed_shards"].tolist() == [0, 1]
 
 
+@pytest.mark.usefixtures("pool")
+def test_a_table_says_that_it_is_only_screened(job_file: JobFile) -> None:
+    sweep = tidepool.submit_sweep(job_file("assurance = 'screening'\nsweep.factor = [1, 2]", factor="{factor}"))
+    with pytest.warns(tidepool.Caveat, match="screened, not sealed"):
+        sweep.table()
+
+
+def test_a_parameter_cannot_pass_for_the_count_of_failed_shards(job_file: JobFile) -> None:
+    with pytest.raises(tidepool.Error, match="a column of its own"):
+        tidepool.run_sweep(job_file("may_fail = 1\nsweep.failed_shards = [9, 2]", fails_at="{failed_shards}"))
+
+
 def test_a_list_of_quantiles_reaches_the_command_whole(job_file: JobFile) -> None:
     with pytest.raises(tidepool.Error, match=r'invalid argument "0\.5,7\.0,0\.9"'):
         tidepool.run_sweep(job_file(), quantiles=np.array([0.5, 7, 0.9]))
@@ -49,6 +61,11 @@ def test_a_list_of_quantiles_reaches_the_command_whole(job_file: JobFile) -> Non
 @pytest.mark.parametrize("cell", ["007", "1.10", "1e3", "NA", "nan", "1_000", " 1", "1\n2", "٣"])
 def test_a_name_that_looks_like_a_number_stays_text(cell: str) -> None:
     assert frame_of(["name"], [["1"], [cell]])["name"].tolist() == ["1", cell]
+
+
+@pytest.mark.parametrize("cells", [["1", "1.0"], ["9007199254740993", "0.5"], ["0.1", "0.10000000000000001"]])
+def test_parameters_that_floats_would_change_stay_text(cells: list[str]) -> None:
+    assert frame_of(["name"], [[cell] for cell in cells])["name"].tolist() == cells
 
 
 def test_every_number_that_the_command_writes_is_read() -> None:

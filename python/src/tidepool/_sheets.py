@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 # These are numbers as the command writes them, one on each line. A name such as 007 or 1.10 is none.
 _INTEGERS = re.compile(r"(?:(?:0|-?[1-9][0-9]*)?\n)*+")
 _NUMBERS = re.compile(r"(?:(?:-?(?:0|[1-9][0-9]*)(?:\.0|\.[0-9]*[1-9])?(?:e[-+][0-9]+)?|[-+]Inf)?\n)*+")
+_LONG_INTEGER = re.compile(r"^-?[0-9]{16,}$", re.MULTILINE)
 
 
 def frame_of(header: Sequence[str], rows: Sequence[Sequence[str]], texts: Collection[str] = ()) -> pd.DataFrame:
@@ -37,4 +38,9 @@ def _numbers(cells: list[str]) -> Array | None:
         return None
     if any(cells) and _INTEGERS.fullmatch(lines):
         return read_integers(",".join(cells).encode()) if all(cells) else np.array([int(cell) if cell else None for cell in cells], dtype=object)
-    return np.array([float(cell or "nan") for cell in cells]) if _NUMBERS.fullmatch(lines) else None
+    if not _NUMBERS.fullmatch(lines):
+        return None
+    floats = np.array([float(cell or "nan") for cell in cells])
+    # A sweep's parameters are as the user typed them, and floats could round one, or make two alike.
+    is_rounded = any(int(cell) != float(cell) for cell in _LONG_INTEGER.findall(lines))
+    return None if is_rounded or len(np.unique(floats.view(np.int64))) < len(set(cells) - {"-0"}) else floats
