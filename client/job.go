@@ -69,6 +69,8 @@ type Job struct {
 	// FailedShards lists those that a job with may_fail has gone on without, in order. They add nothing to its outputs.
 	// It comes with any outputs, and with the status of a job that has a result. A list of jobs leaves it out.
 	FailedShards []uint64 `json:"failed_shards,omitempty"`
+	// OnlyShards gives the index that each shard has run as, in a job with only_shards. It comes with FailedShards.
+	OnlyShards []uint64 `json:"only_shards,omitempty"`
 	// FailedShard is nil if the job failed for what no one shard did, such as an overflow.
 	FailedShard *uint64 `json:"failed_shard,omitempty"`
 	Failure     string  `json:"failure,omitempty"`
@@ -144,7 +146,8 @@ func Computed(name string, c *contract.Contract, root *reduce.Value) Job {
 	return Job{
 		ID: LocalID, Name: name, State: Sealed,
 		Shards: c.Shards, Accepted: c.Shards, Screened: c.Shards, Runs: c.Shards,
-		ContractHash: c.Hash(), ResultHash: reduce.ResultHash(c, root), Outputs: root.Outputs(), FailedShards: root.FailedShards(),
+		ContractHash: c.Hash(), ResultHash: reduce.ResultHash(c, root), Outputs: root.Outputs(),
+		FailedShards: root.FailedShards(), OnlyShards: c.OnlyShards,
 	}
 }
 

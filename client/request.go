@@ -33,6 +33,9 @@ const LifeHeader = "Tidepool-Show-Life"
 // LifeAsTold is the value of [LifeHeader] from a client that heeds [NextLifeHeader].
 const LifeAsTold = "as-told"
 
+// LifeOfOldCommands is its value from the commands of 0.7.0 and before.
+const LifeOfOldCommands = "yes"
+
 // NextLifeHeader is in an interim answer, and gives the most seconds until the next.
 const NextLifeHeader = "Tidepool-Next-Life"
 

@@ -9,7 +9,7 @@ import (
 
 var onlyShardsKey = regexp.MustCompile(`(?m)^[ \t]*only_shards[ \t]*=[ \t]*\[[^\]]*\].*\n`)
 
-// Narrow returns the job of a file, and the text of one that runs just some of that job's shards.
+// Narrow returns the job of a file, and the text of one that runs just the shards with some indices, in place of any that the file lists.
 // The text is the file's own under one more line, so it must be saved in the same folder.
 func (l Loader) Narrow(path string, shards []uint64) (whole *Job, narrowed []byte, err error) {
 	whole, err = loadWith(path, func(text []byte) (*Job, error) {
@@ -19,10 +19,7 @@ func (l Loader) Narrow(path string, shards []uint64) (whole *Job, narrowed []byt
 		}
 		indices := make([]string, len(shards))
 		for i, shard := range shards {
-			if shard >= job.Contract.Shards {
-				return nil, fmt.Errorf("it has no shard %d, but only %d shards", shard, job.Contract.Shards)
-			}
-			indices[i] = fmt.Sprint(job.Contract.RunsAs(shard))
+			indices[i] = fmt.Sprint(shard)
 		}
 		if text = bytes.TrimPrefix(text, []byte("\uFEFF")); len(job.Contract.OnlyShards) > 0 {
 			text = onlyShardsKey.ReplaceAll(text, nil)

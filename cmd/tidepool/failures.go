@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,10 +70,12 @@ func newRetryCommand() *cobra.Command {
 			job, err := readResult(cmd, args[1])
 			if err != nil {
 				return err
-			} else if len(job.FailedShards) == 0 {
-				return cmp.Or(job.Err(), fmt.Errorf("%s lists no failed shards", args[1]))
 			}
-			file, text, err := loader(cmd).Narrow(args[0], job.FailedShards)
+			failed, err := casesToRetry(job, args[1])
+			if err != nil {
+				return err
+			}
+			file, text, err := loader(cmd).Narrow(args[0], failed)
 			if err != nil {
 				return err
 			}
@@ -84,10 +86,31 @@ func newRetryCommand() *cobra.Command {
 			if err := writeNewFile(path, text); err != nil {
 				return err
 			}
-			return cli.Printf(cmd, map[string]any{"file": path, "failed_shards": job.FailedShards}, "wrote %s, which runs %s\n", path, reduce.NameShards(job.FailedShards))
+			return cli.Printf(cmd, map[string]any{"file": path, "failed_shards": failed}, "wrote %s, which runs %s\n", path, reduce.NameShards(failed))
 		})
 	cmd.Long = "Retry writes JOB-failed.toml. RESULT is a job's id, an export, or a .json file that a command has printed or saved."
 	return cmd
+}
+
+// casesToRetry returns the indices that a job's failed shards ran as. The job says which those were, since the user's file may be that of another round.
+func casesToRetry(job client.Job, name string) ([]uint64, error) {
+	switch {
+	case job.Err() != nil:
+		return nil, fmt.Errorf("%w. Only a job that has finished lists all its failed shards", job.Err())
+	case job.State == client.Running || job.State == client.Paused:
+		return nil, fmt.Errorf("%s has not finished, so more of its shards may fail", name)
+	case len(job.FailedShards) == 0:
+		return nil, fmt.Errorf("%s lists no failed shards", name)
+	case len(job.OnlyShards) == 0:
+		return job.FailedShards, nil
+	case slices.Max(job.FailedShards) >= uint64(len(job.OnlyShards)):
+		return nil, fmt.Errorf("%s lists a failed shard that its only_shards lacks", name)
+	}
+	cases := make([]uint64, len(job.FailedShards))
+	for i, shard := range job.FailedShards {
+		cases[i] = job.OnlyShards[shard]
+	}
+	return cases, nil
 }
 
 func readResult(cmd *cobra.Command, word string) (job client.Job, err error) {

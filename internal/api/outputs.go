@@ -44,10 +44,22 @@ func (s *server) withOutputs(c *call, job snapshot) (_ client.Job, err error) {
 			return client.Job{}, valueErr
 		case value != nil:
 			job.view.Outputs, job.view.Columns, job.view.ProvisionalShards = value.Outputs(), viewColumns(job.record.Settings), provisional
-			job.view.FailedShards = value.FailedShards()
+			job.view.FailedShards, job.view.OnlyShards = value.FailedShards(), job.contract.OnlyShards
+		}
+		if len(job.view.FailedShards) > 0 && c.isFromOldCommand() {
+			return client.Job{}, tooOldForFailures(job)
 		}
 		return s.withReceipt(job), nil
 	}
+}
+
+// isFromOldCommand reports a caller that would drop failed_shards, and so show a part of a sum as the whole.
+func (c *call) isFromOldCommand() bool {
+	return c.Header.Get(client.LifeHeader) == client.LifeOfOldCommands
+}
+
+func tooOldForFailures(job snapshot) error {
+	return refuse(http.StatusConflict, "job %s has may_fail, and your tidepool is too old to tell which shards it lacks: upgrade it", job.view.ID)
 }
 
 // withFailedShards reads a job's outputs for that list alone, if it may have one. The ledger knows no value.
@@ -101,6 +113,8 @@ func (s *server) getRoot(c *call) (any, error) {
 	root, err := s.rootOf(c, job)
 	if err != nil {
 		return nil, err
+	} else if job.contract.MayFail > 0 && c.isFromOldCommand() { // which would take their list for outputs, even an empty one
+		return nil, tooOldForFailures(job)
 	}
 	return resumed(c, download{"application/octet-stream", "", copying(bytes.NewReader(root.Encode()))}), nil
 }

@@ -167,3 +167,22 @@ func TestATrappingKernelFailsOnlyItsOwnJob(t *testing.T) {
 	p.analyst.refused("is failed", "export", bad.ID, "-o", filepath.Join(t.TempDir(), "job.zip"))
 	p.analyst.refused("is sealed", "job", "log", sealed.ID)
 }
+
+func TestOldCommandsGetNoOutputsThatLackShards(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	for want, traps := range map[int][]uint64{http.StatusOK: nil, http.StatusConflict: {2}} {
+		path := writeJob(t, kernels.Job{Shards: 4, Trap: traps})
+		writeFile(t, path, "may_fail = 1\n"+string(must(os.ReadFile(path))))
+		job := "/jobs/" + p.analyst.job("submit", path, "--wait").ID
+		for _, path := range []string{job, job + "/outputs"} {
+			old, script := p.analyst.send(http.MethodGet, path, "", client.LifeHeader, "yes"), p.analyst.send(http.MethodGet, path, "")
+			if old.StatusCode != want || script.StatusCode != http.StatusOK {
+				t.Errorf("%s with the traps %v: an old command gets %d, and a script %d", path, traps, old.StatusCode, script.StatusCode)
+			}
+		}
+		if old := p.analyst.send(http.MethodGet, job+"/root", "", client.LifeHeader, "yes"); old.StatusCode != http.StatusConflict {
+			t.Errorf("an old command gets %d for an encoding that it cannot read", old.StatusCode)
+		}
+	}
+}
