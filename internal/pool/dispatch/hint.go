@@ -13,9 +13,10 @@ import (
 // are worth a copy, and tells agents to expect long shards. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
-	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
-	mostHintedShards, hintLife = 32, 2
-	// They have half of that in a job which would have under hintedBlocks, since a false hint would cost too much of its work.
+	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives,
+	// since on a busy fleet the scouts wait behind such blocks. The job's own timings count as soon as they are longer.
+	mostHintedShards, hintLife = 64, 64
+	// They have down to a quarter of that in a job which would have under hintedBlocks, since a false hint would cost too much of its work.
 	hintedBlocks = 2048
 	// Scouts of shards that take under leastHint seconds are back so soon that no hint is worth its risk.
 	leastHint = 0.1
@@ -68,7 +69,7 @@ func (d *Dispatcher) hintedRuns(w *work) float64 {
 
 // hintedSize bounds a block that only a hint speaks for.
 func (d *Dispatcher) hintedSize(w *work) float64 {
-	return min(max(float64(w.contract.Shards+d.shardsBehind(w))/hintedBlocks, mostHintedShards/2), mostHintedShards)
+	return min(max(float64(w.contract.Shards+d.shardsBehind(w))/hintedBlocks, mostHintedShards/4), mostHintedShards)
 }
 
 // isFilledBy reports whether the agent holds a shard of the job for each of its slots.
