@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/socket"
@@ -36,18 +35,26 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request, gateway 
 	defer c.links.add(link, gateway)()
 	ctx, end := context.WithCancelCause(r.Context())
 	go func() { end(c.writeLink(ctx, conn, link, wake)) }()
-	go func() { end(c.readLink(conn, link)) }()
+	go func() { end(c.readLink(ctx, conn, link)) }()
 	<-ctx.Done()
 	c.locked(func() { c.core.CloseLink(link) })
 	c.relieved.Broadcast()
 	c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
 }
 
-// readLink reads and checks each frame while the core takes the one before.
-func (c *Coordinator) readLink(conn *socket.Conn, link *Link) error {
+// readLink reads and checks frames while the core takes those before.
+func (c *Coordinator) readLink(ctx context.Context, conn *socket.Conn, link *Link) error {
 	silence := time.AfterFunc(wire.LinkSilence, conn.HangUp)
 	defer silence.Stop()
-	var receiving sync.WaitGroup
+	arrived := newArrivals()
+	defer arrived.close()
+	go func() {
+		var pacer wire.Pacer
+		for a, found := arrived.take(); found; a, found = arrived.take() {
+			c.receive(link, a.frame, a.findings)
+			pacer.WaitFor(ctx, c.linkGap())
+		}
+	}()
 	var buffer bytes.Buffer
 	var diligence wire.Diligence
 	for {
@@ -61,12 +68,18 @@ func (c *Coordinator) readLink(conn *socket.Conn, link *Link) error {
 		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
 			return err
 		}
-		findings := link.check(nil, frame.Events)
-		receiving.Wait()
+		if len(frame.Events) > 0 || frame.Reported {
+			arrived.add(arrival{frame, link.check(nil, frame.Events), buffer.Len()})
+		}
 		c.links.hear(link, frame.Pulse, diligence.KeepsUp(came))
-		receiving.Go(func() { c.receive(link, frame, findings) })
 		silence.Reset(wire.LinkSilence)
 	}
+}
+
+// linkGap is the least time between a link's steps of one kind. A step for each vote would cost more than the votes, so all links together have 4,000 a second.
+func (c *Coordinator) linkGap() time.Duration {
+	const stepsPerSecond = 4000
+	return time.Duration(c.links.count()) * time.Second / stepsPerSecond
 }
 
 // eventsAtOnce take a millisecond or two. An overloaded gateway's frame has tens of thousands.
@@ -120,7 +133,7 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *socket.Conn, link *Li
 		case <-wake:
 		case <-heartbeat.C:
 		}
-		pacer.Wait(ctx)
+		pacer.WaitFor(ctx, max(wire.FrameGap, c.linkGap()))
 		var frame *wire.ToGateway
 		var closed bool
 		var agents int
