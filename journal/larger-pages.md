@@ -44,7 +44,7 @@ The first version let the usual blocks of four into every job. A job of 4,000 sh
 
 We twice guessed wrongly at what kept blocks at four shards. A count of the cuts showed it: the leader's lock was 85% busy, and yet it never counted as short, so the doublings stayed at 0.75.
 
-In the last run nine sweeps of ten could not be stopped, since their variants had only about 20 shards each, in blocks of 16. A variant's block is now held to a quarter of its lead.
+In the last run nine sweeps of ten could not be stopped, since their variants had only about 20 shards each, in blocks of 16. A variant's block is now held to a quarter of its lead. One run with that, in which the fleet's own cores were full, was worse: 84% busy, 3,881 shards a second, a p99 of 28.4, and two sweeps that could not be stopped. So single runs here differ by more than the last rows do.
 Halving the votes did not lower the CPU time. The profile is flat by then: requests, maps' objects, tending jobs, and 10 to 19% for moving the leader's growing heap into huge pages.
 
 ## Colluders
