@@ -97,6 +97,8 @@ func casesToRetry(job client.Job, name string) ([]uint64, error) {
 	switch {
 	case job.Err() != nil:
 		return nil, fmt.Errorf("%w. Only a job that has finished lists all its failed shards", job.Err())
+	case job.Dispute != nil:
+		return nil, faultOf(job)
 	case job.State == client.Running || job.State == client.Paused:
 		return nil, fmt.Errorf("%s has not finished, so more of its shards may fail", name)
 	case len(job.FailedShards) == 0:
