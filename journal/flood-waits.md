@@ -59,6 +59,8 @@ So a flood now skips ahead while level water rises steadily. These are twelve su
 
 In the last row, ten floods agree to a millimetre, which is the rounding of a kept level. The other two are still filling at their ends. Uneven rises set a pool rocking, which then hid its next rise. Keeping the clock by the hours skipped left a spreading polder 2% short, as the first test of it showed. No flood with a breach or a culvert skips, and none does in its first 12 hours, which are now about half of the steps.
 
+Muncie hid [a fault](bugs/skip-wets-dry-hollows.md) of that last row, so a skip is now undone unless its pools go on rising. On eleven other floods there, that takes 480,000 steps in place of 422,000, where no skip takes 840,000. The three that are cut at 96 hours differ by up to 12 mm in a cell, and the others by under 1 mm. The times below are from before that.
+
 On 32 cores the demo takes 40 s, against 99 s for release 0.7.0 by turns. That includes the step in assembly, and a replay of all jobs at once.
 
 With the skip, that Muncie took 50 s and 240 CPU-seconds on five cores, where it had taken 133 and 367. On a new pool of four agents, which runs each shard three times, it took 275 and 266 s. That is bound by the agents' CPU time. The machine's load was 50 to 80 on 32 cores, and the servers shared those five.

@@ -2,13 +2,17 @@ package hydro
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
 // A steady flood that has just topped a bank may take days to fill the land behind it, long after its river has settled.
 // Every step of those days moves the whole river. So while level water rises as it did before, the flood skips ahead: each
-// pool rises as a whole by what it would have. The steps that follow put right what is left. See journal/flood-waits.md.
+// pool rises as a whole by what it would have. See journal/flood-waits.md.
+//
+// No rise tells where a pool will stop. One that is lifted too high spills into hollows that should stay dry, and those never
+// drain. But water that is still rising is below its last level. So a skip stands only if its pools go on rising, and is else undone.
 const (
 	// A skip stands for at most mostSkipped stretches of settlingSeconds, and raises no pool by over mostSkippedRise metres.
 	mostSkipped, mostSkippedRise = 14, 0.05
@@ -17,6 +21,9 @@ const (
 	// A pool's rise is steady if it has changed by under mostFade since the stretch before.
 	// Such pools must have taken pooledShare of the water that the flood has stored.
 	mostFade, pooledShare = 0.25, 0.9
+	// A skip is on trial for two stretches, since in the first its pools spread over their shores. In the second, each
+	// that it lifted by over harmlessLift metres must rise by keptRise of what it did before.
+	trialStretches, harmlessLift, keptRise = 2, 0.001, 0.1
 )
 
 // creep follows a flood from one stretch to the next.
@@ -24,7 +31,12 @@ type creep struct {
 	depth, rise []float32 // at the start of the last stretch, and in the one before
 	balance     Balance   // likewise at that start
 	stretches   int       // since the last skip
-	hasSkipped  bool
+	undone      int       // how often the next skip is halved
+
+	// While a skip is on trial, these are the flood as it was, and the pools that were lifted.
+	unskipped *snapshot
+	lifted    []pool
+	room      []float32 // for each snapshot in turn
 }
 
 // A pool is some places whose water is one level body, and their mean rises in the last stretch and the one before.
@@ -36,21 +48,15 @@ type pool struct {
 // maySkip is false with a breach or a culvert, which keep their own accounts.
 func (r *River) maySkip() bool { return r.Steady && len(r.Breaches)+len(r.Culverts) == 0 }
 
-// fallsBack reports whether a skip may have overfilled a pool, which is still draining.
-func (c *creep) fallsBack(f *Flood) bool {
-	const noise = 1e-4 // of the inflow
-	return c.hasSkipped && f.Filling < -noise
-}
-
 // skip is called before each stretch. It leaves two of them before the most seconds.
 func (f *Flood) skip(c *creep, most float64) {
 	s := f.solver
 	if c.depth == nil {
 		c.depth, c.rise = make([]float32, len(s.depth)), make([]float32, len(s.depth))
 	}
-	stretches := min(mostSkipped, math.Floor((most-f.Seconds)/settlingSeconds)-2)
-	if c.stretches >= 2 && stretches >= 1 && f.skipAtMost(c, stretches) {
-		c.stretches, c.hasSkipped = 0, true
+	stretches := min(mostSkipped, math.Floor((most-f.Seconds)/settlingSeconds)-trialStretches)
+	if c.stretches >= trialStretches && stretches >= 1 && f.skipAtMost(c, stretches) {
+		c.stretches = 0
 	}
 	for _, block := range s.reached.list() {
 		for at := int(block); at < int(block)+vec.Lanes; at++ {
@@ -59,6 +65,28 @@ func (f *Flood) skip(c *creep, most float64) {
 	}
 	c.balance = f.Balance
 	c.stretches++
+}
+
+// judgeSkip is called after each stretch. It ends a trial that is due.
+func (f *Flood) judgeSkip(c *creep) {
+	if c.unskipped == nil || c.stretches < trialStretches {
+		return
+	}
+	if slices.ContainsFunc(c.lifted, func(p pool) bool { return f.solver.meanRise(p.places, c.depth) < keptRise*p.rise }) {
+		steps, shared := f.Steps, f.SharedSteps
+		*f = *c.unskipped.resume(f.river)
+		f.Steps, f.SharedSteps, c.stretches, c.undone = steps, shared, 0, c.undone+1
+	} else {
+		c.undone = max(c.undone-1, 0)
+	}
+	c.unskipped, c.lifted = nil, nil
+}
+
+func (s *solver) meanRise(places []int32, since []float32) (metres float64) {
+	for _, at := range places {
+		metres += float64(s.depth[at] - since[at])
+	}
+	return metres / float64(len(places))
 }
 
 // skipAtMost reports whether the water has risen steadily enough.
@@ -76,12 +104,19 @@ func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
 	}
 	entered := f.Entered - c.balance.Entered
 	stored := (entered - (f.Exited - c.balance.Exited)) / f.edges.area
-	if stretches = min(stretches, math.Floor(mostSkippedRise/itsRise)); largest == 0 || pooled < pooledShare*stored || stretches < 1 {
+	stretches = math.Floor(math.Ldexp(min(stretches, mostSkippedRise/itsRise), -c.undone))
+	length := f.snapshotLength()
+	if largest == 0 || pooled < pooledShare*stored || stretches < 1 || 4*uint64(length) > s.terrain.SnapshotBytes() {
 		return false
 	}
+	c.room = slices.Grow(c.room[:0], length)[:length]
+	c.unskipped = f.snapshot(c.room)
 	added := 0.0
 	for _, p := range pools {
-		added += s.raise(p.places, float32(p.riseIn(int(stretches))))
+		lift := p.riseIn(int(stretches))
+		if added += s.raise(p.places, float32(lift)); lift > harmlessLift {
+			c.lifted = append(c.lifted, p)
+		}
 	}
 	stretches = min(stretches, added/max(stored, pooled)) // in which so much water comes
 	f.Seconds += float64(stretches * settlingSeconds)

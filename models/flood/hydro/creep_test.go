@@ -39,3 +39,46 @@ func TestAFloodSkipsAheadWhileItsPolderFills(t *testing.T) {
 		}
 	}
 }
+
+// besideHollows returns a river with two polders that a flow trickles into. Behind each is a deep hollow, whose sill is just above the river.
+func besideHollows(seed uint64) (river hydro.River, flow float64, hollows []int) {
+	const columns, rows = 12, 10
+	random, size := rand.New(rand.NewPCG(seed, 9)), []float64{15, 30, 60}[seed%3]
+	river, flow = flat(columns, rows, size), size*[]float64{1, 4, 10}[seed/3%3]
+	bed := river.Terrain.Bed
+	for cell := range bed {
+		if bed[cell] = 20; cell < columns {
+			bed[cell] = -0.001 * size * float64(cell)
+		}
+	}
+	river.Inflows = []hydro.Inflow{{Cells: []int{0}, Flow: hydro.Series{{}, {Seconds: 1800, PerSize: 1}}}}
+	river.Outlets = []hydro.Outlet{{Cell: columns - 1, Slope: 0.001}}
+	river.Steady, river.Seconds = true, 4*3600
+	inBanks := river.Flood(flow)
+	for _, polder := range []struct{ from, to, notch int }{{0, 8, 4}, {9, 12, 10}} {
+		level, deep := bed[polder.notch]+inBanks.Depth(polder.notch), 0.1+random.Float64()
+		bed[columns+polder.notch] = level - 0.01 - 0.06*random.Float64()
+		for row := 2; row < rows-2; row++ {
+			for column := polder.from; column < polder.to; column++ {
+				bed[row*columns+column] = level - deep - 0.2*random.Float64()
+			}
+		}
+		hollow := (rows-1)*columns + polder.notch
+		bed[hollow-columns], bed[hollow] = level+0.003+0.02*random.Float64(), level-2
+		hollows = append(hollows, hollow)
+	}
+	river.MostSeconds = 96 * 3600
+	return river, flow, hollows
+}
+
+func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
+	for seed := range uint64(32) {
+		river, flow, hollows := besideHollows(seed)
+		flood := river.Flood(flow)
+		for _, hollow := range hollows {
+			if depth := flood.Depth(hollow); depth > 0.001 || math.Abs(flood.Lost()) > 1e-6 {
+				t.Errorf("seed %d: cell %d has %.3f m of water, with %+v", seed, hollow, depth, flood.Balance)
+			}
+		}
+	}
+}

@@ -152,11 +152,12 @@ func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, secon
 // settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	for rise := new(creep); (rise.fallsBack(f) || !f.Settled() || f.creeps()) && f.Seconds < most; {
+	for rise := new(creep); (rise.unskipped != nil || !f.Settled() || f.creeps()) && f.Seconds < most; {
 		if f.river.maySkip() {
 			f.skip(rise, most)
 		}
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
+		f.judgeSkip(rise)
 	}
 }
 
