@@ -47,5 +47,5 @@ func printSimSurge(w io.Writer, r fleetsim.SurgeReport) {
 	}
 	table.Flush()
 	fmt.Fprintf(w, "after the leader's death, votes were taken again in %.1f s, and at 90%% of their former rate in %.1f s; %.1f s of the fleet's time were lost\n", r.StandstillSeconds, r.RecoverySeconds, r.LostSeconds)
-	fmt.Fprintf(w, "%d large jobs ended, and %d jobs were wrong; the last 1%% of a large job took %.0f s, and a small job %.1f s (medians)\n", r.Jobs, r.Wrong, r.TailSeconds, r.SmallSeconds)
+	fmt.Fprintf(w, "%d large jobs ended, within %.0f s of the last part, and %d jobs were wrong; the last 1%% of a large job took %.0f s, and a small job %.1f s (medians)\n", r.Jobs, r.DrainSeconds, r.Wrong, r.TailSeconds, r.SmallSeconds)
 }

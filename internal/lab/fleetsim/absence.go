@@ -16,11 +16,11 @@ func (s *Sim) watchAbsence(m *machine) {
 		if m.session != session || s.Dispatcher() == nil {
 			return
 		}
-		awaited, err := s.Dispatcher().CheckAbsence(m.id)
+		hasLeases, _, err := s.Dispatcher().CheckAbsence(m.id)
 		if err != nil {
 			panic(fmt.Sprintf("seed %d, at %v: %v", s.config.Fleet.Seed, s.now, err))
 		}
-		if awaited {
+		if hasLeases {
 			s.After(time.Second, look)
 		}
 	}

@@ -23,7 +23,7 @@ func TestABusyLeaderTakesLeasesFromMachinesThatHaveGone(t *testing.T) {
 	s.Run(30 * time.Second)
 	countHolders := func() (holders int) {
 		for _, seat := range s.seats[:leaving] {
-			if hasLeases, _ := s.Dispatcher().CheckAbsence(seat.occupant.id); hasLeases {
+			if _, isAwaited, _ := s.Dispatcher().CheckAbsence(seat.occupant.id); isAwaited {
 				holders++
 			}
 		}
@@ -36,6 +36,6 @@ func TestABusyLeaderTakesLeasesFromMachinesThatHaveGone(t *testing.T) {
 	before := countHolders()
 	s.Run(3 * time.Minute)
 	if after := countHolders(); before < leaving/2 || after > 0 {
-		t.Errorf("%d machines left with leases, and %d still have some", before, after)
+		t.Errorf("%d machines left with leases, and blocks still wait for %d of them", before, after)
 	}
 }

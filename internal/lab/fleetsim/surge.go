@@ -36,6 +36,8 @@ type SurgeReport struct {
 	Jobs        int     `json:"jobs"`
 	Wrong       int     `json:"wrong"`
 	TailSeconds float64 `json:"tail_seconds"`
+	// DrainSeconds is how long the last of them took, from when no more were sent.
+	DrainSeconds float64 `json:"drain_seconds"`
 	// SmallSeconds is the median time of the small jobs that visitors sent to the whole fleet.
 	SmallSeconds float64 `json:"small_seconds"`
 	// From the leader's death, the time until a vote was committed, and until a second had nine tenths of the former votes.
@@ -123,6 +125,7 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 	report.LostSeconds += (whole.Busy - watch("aftermath", aftermathTakes).Busy) * aftermathTakes.Seconds()
 
 	isOver = true
+	overAt := s.now
 	for _, j := range s.jobs {
 		if !s.Finish(j) {
 			return report, cmp.Or(ctx.Err(), stuck(seed))
@@ -131,6 +134,7 @@ func (u Surge) Watch(ctx context.Context, seed int64) (report SurgeReport, err e
 			report.Wrong++
 		}
 	}
+	report.DrainSeconds = (s.now - overAt).Seconds()
 	report.Jobs, report.SmallSeconds = len(large), medianSeconds(small, (*Job).Took)
 	report.TailSeconds = medianSeconds(large, func(j *Job) time.Duration { return j.Ended - j.Nearly })
 	return report, nil

@@ -95,26 +95,27 @@ func (d *Dispatcher) visit(a *agent) {
 	d.wantFill(a)
 }
 
-// CheckAbsence is for simulators, and reports whether a worker that has gone still has leases.
-// It names a block that counts on one of them, long after a machine that works could have had it.
-func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases bool, err error) {
+// CheckAbsence is for simulators, and reports whether a worker that has gone still has leases, and whether a block counts on one of them.
+// It names a block that does so long after a machine that works could have had it.
+func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases, isAwaited bool, err error) {
 	a := d.agent(id)
 	if a == nil || a.Connected() || !d.started {
-		return false, nil
+		return false, false, nil
 	}
 	for _, l := range slices.Concat(a.held, a.owed) {
 		t, w := l.task, l.task.work
 		if hasLeases = true; l.late || t.side || w.retired {
 			continue
 		}
+		isAwaited = true
 		slowest := 0.0
 		for _, other := range w.roster.census.panel {
 			slowest = max(slowest, d.finishOn(other, t, d.workToPlace(t)))
 		}
 		limit := w.outlook.longest + 2*d.checkPeriod(w) + t.retryPeriod(d.workToPlace(t)) + slowest/overdueFactor
 		if gone := d.now - a.stoppedAt; gone > limit+checkOfAbsent {
-			return true, fmt.Errorf("%v of job %d waits for worker %d, which has been gone for %.0f s", t.span, w.id, id, gone)
+			return true, true, fmt.Errorf("%v of job %d waits for worker %d, which has been gone for %.0f s", t.span, w.id, id, gone)
 		}
 	}
-	return hasLeases, nil
+	return hasLeases, isAwaited, nil
 }
