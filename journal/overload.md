@@ -105,6 +105,13 @@ The rush brought 600 enrolments a second, each in an entry of its own, and we in
 The log's steps now go first. After a small entry the stepper waits for the next, if one is committed, and goes on so for up to 5 ms. Links wake only once there is room.
 The benchmark's own count of the fleet, once a second, had taken 22% of the lock. A count is now reused for a second for each 40,000 machines. These were made together, and their gains were not told apart.
 
+## A frame for each vote
+
+In the next run on real hosts a commit took 16 ms, but most acknowledgements still took over a second. Every link's reader had a frame ready, and was waiting for the core to take the last.
+A gateway sends what it has every 2 ms, which with 32 gateways was often one answer. A link got one frame into each round of the lock, and its socket held seconds' worth before the gateway noticed and made larger ones.
+
+The reader now goes on, and joins the frames that wait. All links together take at most 4,000 steps a second in each direction, which adds up to 8 ms with 32 of them. One machine could not show the gain.
+
 ## A storm that never ended
 
 From 185,000 agents on, that same run filled its gateway hosts' network. It then had 5,000 new connections a second for seven minutes, and was 1% busy.

@@ -86,14 +86,28 @@ These are whole runs of `tidelab sim surge`, with its small jobs. Every job ende
 | | Busy in the rush | Whole fleet | 15 s after the death; the next two minutes | Votes taken again; at 90% | Fleet's time lost |
 |---|---|---|---|---|---|
 | With only the changes above | 99% | 99% | 97%; 96% | | about 4 s |
-| With larger pages, and later checks left to idle machines | 99% | 90% | 85%; 91% | 1.8 s; 2.6 s | none |
-| With later rules for hints and a job's end too, seeds 1 and 2 | 99% | 96% | 92 and 87%; 88 and 94% | 1.8 s; 2.6 and 2.3 s | 10 and 4 s |
+| With larger pages and other new rules, but the hint's life lost in a merge; seeds 1 and 2 | 99% | 96% | 92 and 87%; 88 and 94% | 1.8 s; 2.6 and 2.3 s | 10 and 4 s |
+| With that life back; seeds 1 and 2 | 99% | 96 and 98% | 97 and 96%; 99 and 98% | 1.8 s; 2.3 s | none |
 
-The last row takes 3.04 times the offered work for each accepted shard, where the changes above took 3.5. So it does more, though it is less busy.
+The last of the jobs ended 262 s after the last was sent, on seed 2.
 With `--agents 400000`, and only the changes above, the fleet was 98% busy through the rush. That took half an hour, and the run was then stopped.
+
+## Fault searches flooded the leader
+
+On real hosts the fleet swung between 98% and 51% busy, and each fall came with twice the votes. One cause was the hint's lost life. But a profile of one fall also had about as many probes as new blocks.
+
+Each newcomer with a known bug starts a search of the whole fleet. Searches had 2% of the fleet's time, which at 400,000 machines is 18,000 probes of one shard a second.
+The small model had hidden that: it has a fiftieth of the liars, and each of their searches a fiftieth of the probes. So we gave 20,000 agents as many machines with that bug as the whole fleet has, and a rush of five minutes.
+
+| One run of each | Busy in the rush | The next two minutes | Its worst 20 s | Longest queue | Offered ÷ accepted in the rush |
+|---|---|---|---|---|---|
+| Before | 98% | 80% | 66% | 17 s | 4.29 |
+| A leader that is short gives probes an eighth of its planned votes | 99% | 93% | 89% | 0.4 s | 4.49 |
+
+To slow the probes alone would let searches queue without end, and each holds up a seal. So a probe then also costs the funds as much as makes them run out at that rate. Such a leader's searches are smaller, and liars are exposed later.
 
 ## What is left
 
-- The fleet is under 95% busy for minutes after the leader's death.
 - A rush of two minutes leaves the fleet 84% busy while it lasts. Blocks that were cut for a small fleet are confirmed by a large one.
+- A search does not know that the last one asked the whole fleet about the same bug. It would need to ask only the newcomers.
 - The simulator charges nothing for a turn at the lock, and so missed [what stopped the surge on real hosts](overload.md#small-entries-starved-the-log).

@@ -9,10 +9,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
+func withoutRush(p *fleet.Profile) { p.Rush = fleet.Rush{} }
+
 // busyHugeFleet stands for 400,000 machines.
-func busyHugeFleet() *Sim {
+func busyHugeFleet(change func(*fleet.Profile)) *Sim {
 	const agents, share = 1000, 1000.0 / 400_000
-	config := warmConfig(fleet.Surge(), agents, 1, func(p *fleet.Profile) { p.Rush = fleet.Rush{} })
+	config := warmConfig(fleet.Surge(), agents, 1, change)
 	config.Tuning.VotesPerSecond *= share
 	config.Delays.Vote = scale(40*time.Microsecond, 1/share)
 	s := New(config)
@@ -26,7 +28,7 @@ func busyHugeFleet() *Sim {
 func TestANewLeaderOfABusyFleetSoonCutsLargeBlocksAgain(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	s := busyHugeFleet()
+	s := busyHugeFleet(withoutRush)
 	s.Run(2 * time.Minute)
 	s.FailOver()
 	s.Run(time.Minute)
@@ -39,7 +41,7 @@ func TestANewLeaderOfABusyFleetSoonCutsLargeBlocksAgain(t *testing.T) {
 // To meet 400,000 machines and adopt their leases takes a leader several seconds. Answers must not wait for that.
 func TestANewLeaderTakesAnswersBeforeItHasMetItsFleet(t *testing.T) {
 	t.Parallel()
-	s := busyHugeFleet()
+	s := busyHugeFleet(withoutRush)
 	s.Run(time.Minute)
 	former := s.watchSurgePart("", 20*time.Second, 1).VotesPerSecond
 	var report SurgeReport
@@ -53,5 +55,20 @@ func TestANewLeaderTakesAnswersBeforeItHasMetItsFleet(t *testing.T) {
 	}
 	if err := s.Dispatcher().CheckBooks(); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each newcomer with a known bug starts a search of the whole fleet. A fiftieth of the fleet's time is nearly all of the leader's votes.
+func TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	s := busyHugeFleet(func(p *fleet.Profile) {
+		p.Rush = fleet.Rush{After: fleet.Duration{Duration: time.Minute}, Over: fleet.Duration{Duration: 5 * time.Minute}, Share: 0.8}
+		p.Liars = []fleet.Liars{{Kind: fleet.SameBug, Share: 0.1, Rate: 0.002}}
+	})
+	s.Run(time.Minute)
+	part := s.watchSurgePart("", 7*time.Minute, 1)
+	if t.Logf("%+v", part); part.Busy < 0.95 || part.QueueSeconds > 3 {
+		t.Errorf("%.2f of the slots are busy, and answers queue for %.1f s", part.Busy, part.QueueSeconds)
 	}
 }

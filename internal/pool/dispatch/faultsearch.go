@@ -67,11 +67,24 @@ const (
 	enoughHeard, probePatience = 0.9, 3
 	// The searches' share of the fleet's time is saved up for at most longestSaving seconds.
 	longestSaving = 24 * 3600
+	// While the leader is short, they also get only probedShare of its planned votes. A small share of a huge fleet's time is more probes than it can count.
+	probedShare = 1.0 / 8
 )
 
 func (d *Dispatcher) fundSearches(seconds float64) {
 	rate := d.tuning.SearchShare * d.everyone.census.capacity
 	d.searchFunds = min(d.searchFunds+rate*seconds, rate*d.tuning.spedUp(longestSaving))
+	probes := probedShare * d.pace.planned
+	d.probesDue = min(d.probesDue+probes*seconds, probes*longestUntended)
+}
+
+// probeCost returns what a probe of some work takes from the funds. They then run out no later than the leader's time
+// for probes does. Otherwise searches would queue without end, and each would hold up its job's seal.
+func (d *Dispatcher) probeCost(work float64) float64 {
+	if !d.pace.isShort() {
+		return work
+	}
+	return max(work, d.tuning.SearchShare*d.everyone.census.capacity/(probedShare*d.pace.planned))
 }
 
 // searchCredit returns what the job's remaining time will add to the funds.
@@ -190,7 +203,7 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 	if t.pressing {
 		s.awaited = append(s.awaited, t)
 	}
-	d.searchFunds -= t.seconds()
+	d.searchFunds, d.probesDue = d.searchFunds-d.probeCost(t.seconds()), max(d.probesDue-1, 0)
 	grant := t.Probe(&a.Machine)
 	if !isProbe {
 		grant = t.Assign(&a.Machine)
@@ -278,7 +291,7 @@ func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 // askMore sends out some more probes, as far as the funds go. A new leader may begin hundreds of searches, so they share one call's worth.
 func (d *Dispatcher) askMore(s *faultSearch) {
 	credit, most := d.searchCredit(s.work), len(s.asked)+1+leasesPerCall/len(s.work.searches)
-	for ; s.unasked > 0 && len(s.asked) < most; s.unasked-- {
+	for ; s.unasked > 0 && len(s.asked) < most && (d.probesDue >= 1 || !d.pace.isShort()); s.unasked-- {
 		if d.searchFunds+credit <= 0 {
 			s.unasked = 0
 			return
@@ -297,7 +310,7 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 
 func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	w, agents := s.work, s.work.roster.Size()
-	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
+	affordable := sampleCredit * d.searchCredit(w) / d.probeCost(float64(s.span.Size())*cmp.Or(w.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
 	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.roster.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
