@@ -85,11 +85,16 @@ func (book *jobBook) holdSet(r *schema.Set) *Set {
 	return s
 }
 
-func (book *jobBook) saveSet(s *Set) {
+// noteSetChange is for a set whose record, or whose current jobs, the command being applied changes.
+func (book *jobBook) noteSetChange(s *Set) {
 	if !s.changed {
 		s.changed, book.gists.changedSets = true, append(book.gists.changedSets, s)
 		book.outcome.changedSets = append(book.outcome.changedSets, s.ID())
 	}
+}
+
+func (book *jobBook) saveSet(s *Set) {
+	book.noteSetChange(s)
 	book.directory.note(s)
 	if s.usedAt = book.checkpoints; !s.unsaved {
 		s.unsaved, book.unsaved.sets = true, append(book.unsaved.sets, s)

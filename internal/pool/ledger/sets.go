@@ -176,6 +176,7 @@ func (book *jobBook) removeMember(j *Job) {
 		return
 	}
 	book.holdProgress(j)
+	book.noteSetChange(s)
 	if s.places[place] = unlist(s.places[place], j); len(s.places[place]) == 0 {
 		delete(s.places, place)
 	}
@@ -199,6 +200,7 @@ func (book *jobBook) takePlace(j *Job) {
 		return
 	}
 	book.noteWork(j, j.Running())
+	book.noteSetChange(s)
 	j.record.PlacedAt = book.index
 	book.saveJob(j)
 	book.widen(s, j)

@@ -10,7 +10,7 @@ import (
 
 // A sweep has up to 10,000 variants, and whoever waits for it asks for its row twice a second. So a set adds its
 // jobs up once, when it is first asked, and each later command replaces only the parts of the jobs that it has changed.
-// A change of the set's own record may change which jobs are current, so the totals are then added up afresh.
+// When a job takes or leaves a place, or the set's own record changes, other jobs may become current, so the totals are added up afresh.
 // They are only in memory, and no rule may read them.
 
 // SetTotals add up the current jobs of a set, as far as one analyst may read them. They are good until the next command.
@@ -178,7 +178,7 @@ func (book *jobBook) updateTotals() (ids []uint64) {
 	}
 	for _, j := range book.changed {
 		id := j.record.Order.Set
-		if id == 0 || j.Deleted() { // a deletion changes its set's record too
+		if id == 0 || j.Deleted() { // its set is among the changed ones
 			continue
 		}
 		if s := book.setsByID[id]; s != nil && s.totals != nil {
