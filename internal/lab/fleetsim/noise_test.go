@@ -1,6 +1,8 @@
 package fleetsim
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,5 +68,33 @@ func TestThreeMachinesThatOftenSlipEndAJobOrFailIt(t *testing.T) {
 	}
 	if ended < seeds/2 {
 		t.Errorf("only %d of %d jobs ended", ended, seeds)
+	}
+}
+
+// Most of the fleet is broken. The rest are sound, so they end every job, however few they are and however many jobs share them.
+func TestASoundMinorityEndsItsJobs(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, c := range []struct {
+		agents, analysts int
+		broken           float64
+		shards           uint64
+	}{{30, 8, 0.6, 400}, {100, 1, 0.9, 3000}} {
+		config := NewConfig(fleet.Profile{
+			Agents: c.agents, Seed: 1, ShardTime: fleet.Duration{Duration: time.Minute}, SpeedSigma: 0.5,
+			Liars: []fleet.Liars{{Kind: fleet.Flaky, Share: c.broken, Rate: 0.2}},
+		})
+		config.Checked, config.Delays.Tick = false, 20*time.Second
+		s := New(config)
+		var jobs []*Job
+		for i := range c.analysts {
+			jobs = append(jobs, s.Submit(Order{Analyst: fmt.Sprint("analyst", i), Shards: c.shards}))
+		}
+		s.RunUntil(24*time.Hour, func() bool { return !slices.ContainsFunc(jobs, func(j *Job) bool { return !j.Done() }) })
+		for _, j := range jobs {
+			if job := s.Ledger().Job(j.ID); !job.Sealed() || j.Wrong {
+				t.Errorf("%+v: a job has the failure %q, and is wrong: %v", c, job.Failure().GetText(), j.Wrong)
+			}
+		}
 	}
 }

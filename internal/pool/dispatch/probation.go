@@ -15,7 +15,8 @@ const (
 	// A job that cannot go on without its caught workers fails once they have been wrong mostRelapses times.
 	// A machine that is wrong on one run in 500 needs so many tries at its probation once in 10,000 times.
 	mostRelapses = 20
-	// While most are caught, a job that settles under trickleShards for each machine in its longest wait stands still. That is a fifth of its pace.
+	// While most are caught and the rest slip too, a job that settles under trickleShards for each machine in its longest wait stands still.
+	// That is a fifth of its pace. Sound machines may take as long as they need, however few they are.
 	trickleShards = 2
 )
 
@@ -88,7 +89,7 @@ func (d *Dispatcher) giveUpOnNoise(w *work) {
 		}
 	}
 	r, least := &w.relapses, uint64(1)
-	if d.ledger.Noisy() && w.roster.census.mostlyCaught {
+	if census := &w.roster.census; d.ledger.Noisy() && census.mostlyCaught && census.mostlyShaky {
 		least = max(least, uint64(trickleShards*w.roster.Size()))
 	}
 	advances := w.job.Unsettled()+least <= r.unsettled
