@@ -364,6 +364,37 @@ func TestALostGambleHasEveryQuorumOfThreeChecked(t *testing.T) {
 	}
 }
 
+// Five colluders outvote two honest machines. Their number is no reason to spare the block its check.
+func TestABlockWithSpareBackersIsCheckedToo(t *testing.T) {
+	const sound = "ann bob cy dee fay gil hal ida jo kit lou ned oz pat quin ray"
+	for _, room := range []string{"", "rule RecheckBlocks 1\n"} {
+		s := scriptOf(t, room+"rule GambleLimit 0\ntrusted eve mal moe max mia sam sue "+sound+"\nsubmit 2 strict")
+		s.steps("vote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn")
+		s.steps("vote eve 1 wrong\nvote sam 1 right drawn\nvote sue 1 right drawn")
+		s.steps("vote mal 1 wrong drawn\nvote moe 1 wrong drawn\nvote max 1 wrong drawn\nvote mia 1 wrong drawn\nvote dee 0 right drawn")
+		s.steps("finish\nrecount\nlead\nattach " + sound + "\nstart\nwait 20\nwork")
+		if j := s.ledger.Job(1); !j.Sealed() || j.Dispute() == nil {
+			t.Errorf("%sthe job is %q", room, describeJob(j))
+		}
+	}
+}
+
+func TestAVoterEarnsNothingByRepeatingItsOwnAnswer(t *testing.T) {
+	s := scriptOf(t, "rule GambleLimit 0\ntrusted ann bob cy\nengines\nsubmit 1 strict")
+	s.steps("vote ann 0 right on=1\nvote bob 0 right drawn on=1\nvote cy 0 right drawn on=1\nfinish")
+	records := func() (shards uint64) {
+		for _, w := range s.ledger.Workers() {
+			shards += w.ConfirmedShards()
+		}
+		return shards
+	}
+	before := records()
+	s.steps("lead\nattach ann bob cy\nstart\nwait 20\nwork")
+	if _, left := s.ledger.Job(1).SecondEngineShards(); left > 0 || len(s.issued) == 0 || records() != before {
+		t.Errorf("%d shards of the sample are left, and the voters' records have gone from %d to %d", left, before, records())
+	}
+}
+
 func TestAnArchivedJobThatShowsAFaultIsCheckedWhole(t *testing.T) {
 	const sound = "ann bob cy dee fay gil hal ida jo kit"
 	s := scriptOf(t, "rule RecheckBlocks 1\ntrusted eve "+sound+"\nengines\nsubmit 2\nvote eve 0 right on=1\nvote ann 0 right drawn on=1")

@@ -45,7 +45,9 @@ func (l *Ledger) noteCheckers(j *Job, report *schema.Checked) (unfinished map[ui
 		if w == nil || span.Validate(j.contract) != nil || len(upheld.Fingerprint) != fingerprintBytes {
 			continue
 		}
-		l.creditCheck(w, span, upheld.Index)
+		if report.Kind != secondEngine { // whose sample may fall to the block's own voter, who has the answer already
+			l.creditCheck(w, span, upheld.Index)
+		}
 		switch {
 		case w.voidThrough() > upheld.Index:
 			l.noteLapse(j.checksOf(report.Kind), uint32(j.pageNumber(span.Start)))

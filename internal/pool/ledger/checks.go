@@ -108,7 +108,7 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 			blocks[i].Met = b.sampled && j.HasEnlargedPages() && j.SampleEdition() == 0 // or its sampler may have run a faulty engine
 		}
 		if kind == fourthVote {
-			blocks[i].Met = l.ownersAmong(b.Backers) > quorum.Full+int(bit(j.record.Alarmed))
+			blocks[i].Met = b.Met || l.ownersAmong(b.Backers) > quorum.Full+int(bit(j.record.Alarmed)) && !l.hasOutsider(j, b.Backers)
 		}
 	}
 	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || b.Shards == 0 })
@@ -165,6 +165,15 @@ func (l *Ledger) listArchived(j *Job, cursor *CheckCursor) (blocks []OwedBlock) 
 		blocks, cursor.page = append(blocks, owed), max(cursor.page, owed.Page+1)
 	}
 	return blocks
+}
+
+// hasOutsider reports whether any owner is left to check a block. Spare backers are no check otherwise:
+// a late or contested block has had many candidates, and colluders are the quickest of those.
+func (l *Ledger) hasOutsider(j *Job, backers []uint32) bool {
+	isOutsider := func(owner uint32) bool {
+		return !slices.ContainsFunc(backers, func(id uint32) bool { return l.Worker(WorkerID(id)).Owner() == owner })
+	}
+	return l.HasWorker(l.groupInForce(j), isOutsider, func(WorkerID) bool { return true }, (*Worker).MayVote)
 }
 
 func (book *workerBook) ownersAmong(workers []uint32) int {
