@@ -22,7 +22,8 @@ A new pool's first `field` job had provisional outputs for 0.21 of its shards at
 | `same-bug --agents 200 --shards 510 --share 0.1`: wrong jobs of 2,000 | 3; 3 | 2; 1 |
 
 The busy leaders had `--vote-time 250us --votes-per-second 3000`, and `5ms` with `150`. The counts are too few to show a change of under threefold in wins by three.
-One of the idle leader's two later wins stayed undisputed, and two honest machines were marked in that batch.
+One of the idle leader's two later wins, with seed 1049, at first stayed undisputed. Five colluders had outvoted two honest machines on a late block, and a rule from before 0.7.0 counted a block with spare backers as checked.
+Such a block has had the most candidates, so it now gets its fourth vote, unless no other owner is left. That seal is then disputed, and both machines are cleared.
 
 ## Checks wait for idle slots
 
@@ -38,7 +39,17 @@ It only moves work, so we ran 20 machines that are never idle for 48 hours, with
 | **And most of the fleet once wait and backlog together come to 15 hours** | 10,106; 15 h | 13,128; 23 h |
 
 The first and last rows are not of one tick, and pages grew between them. Such jobs owe more work in checks than they took, since the second engine is four times as slow.
-0.7.0 accepted more by never finishing its checks, so a day's limit and its pace cannot both be had here. Jobs of 20,000 shards or more, whose samples are cheap, were not run for 48 hours.
+A tester then ran both releases with one tick, and went on until every check had ended:
+
+| Jobs, and release | Shards accepted in 48 hours | Check runs done by then; shards still owed one | Runs a shard in the end |
+|---|---|---|---|
+| 200 shards, 0.7.0 | 12,645 | 7,296; 5,306 | 4.000 |
+| 200 shards, now | 11,112 | 8,403; 2,600 | 4.000 |
+| 2,000 shards, 0.7.0 | 14,359 | 16,298; 1,384 | 3.500 |
+| 2,000 shards, now | 14,658 | 16,924; 2,019 | 3.500 |
+
+Nothing is wasted. With a sample's run at four times an ordinary one, the small jobs' 48 hours did the work of 67,100 runs in 0.7.0, and of 67,000 now.
+0.7.0 accepted more only by leaving checks undone, so a day's limit and its pace cannot both be had there, and that target is missed by 12%. Jobs of 20,000 shards or more, whose samples are cheap, were not run for 48 hours.
 
 Our wrong guess was that a fixed wait would do. Twelve hours of jobs leave up to 17 hours of checks. We also first measured the backlog by the leader's speeds, which fell twentyfold in four hours of heavy churn with firm checks. That drift is not explained.
 
@@ -76,7 +87,7 @@ On `desktops` the two took 3.29 to 3.23. With the largest budget on 2,000 agents
 A job of up to 100,000 shards has a budget of 2.3 candidates, and one costs 1.25 on eight classes and about 2.3 among offices. So the first wrong first vote ends its pairs.
 A gambler can do all that a flaky machine does, so a job that survives two gives colluders two gambles. Selling the rest of the budget at random would keep the bound, but nearly doubles the counted wins on eight classes. We did not build it.
 
-What is left is to catch such machines elsewhere. An upheld check now counts towards its worker's record, so a newcomer is trusted, or caught, in idle time. That needs some seal to be owed checks, and gains nothing when jobs follow each other at once.
+What is left is to catch such machines elsewhere. An upheld third or fourth vote now counts towards its worker's record, so a newcomer is trusted, or caught, in idle time. That needs some seal to be owed checks, and gains nothing when jobs follow each other at once.
 
 ## Why a seal comes after the last accepted shard
 

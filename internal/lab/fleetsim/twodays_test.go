@@ -26,18 +26,22 @@ func (s *Sim) isChecked(j *Job) bool {
 func TestAPoolThatIsNeverIdleChecksEverySealWithinADay(t *testing.T) {
 	tier.Long(t)
 	const day, leaderLasts = 24 * time.Hour, 5 * time.Hour
-	for name, shards := range map[string]uint64{"small jobs, whose samples are dear": 200, "jobs with pairs": 2000} {
+	for name, c := range map[string]struct {
+		shards uint64
+		// Release 0.7.0 took so many runs a shard, with all of their checks.
+		runs float64
+	}{"small jobs, whose samples are dear": {200, 4}, "jobs with pairs": {2000, 3.5}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := slowPool(20)
 			for at := leaderLasts; at < 2*day; at += leaderLasts {
 				s.After(at, s.FailOver)
 			}
-			var unchecked []*Job
+			var all, unchecked []*Job
 			var submit func()
 			submit = func() {
-				j := s.Submit(Order{Shards: shards})
-				j.OnEnd, unchecked = submit, append(unchecked, j)
+				j := s.Submit(Order{Shards: c.shards})
+				j.OnEnd, all, unchecked = submit, append(all, j), append(unchecked, j)
 			}
 			for range 3 {
 				submit()
@@ -55,6 +59,11 @@ func TestAPoolThatIsNeverIdleChecksEverySealWithinADay(t *testing.T) {
 			if longest > day {
 				t.Errorf("a seal was unchecked for up to %v", longest)
 			}
+			for _, j := range all {
+				if runs := float64(j.Computed) / float64(j.Shards); runs > 1.05*c.runs {
+					t.Errorf("job %d has taken %.2f runs a shard", j.ID, runs)
+				}
+			}
 		})
 	}
 }
@@ -67,7 +76,9 @@ func TestChecksThatAreAskedForRunInTheAskersShare(t *testing.T) {
 		ownJob bool
 		// Ben keeps about so much of his pace.
 		keeps float64
-	}{{"alone", false, 0.5}, {"beside a job of her own", true, 1}} {
+		// Until she asks he has bensShare of the pool. Then the checks have leastShare or more.
+		bensShare, leastShare float64
+	}{{"alone", false, 0.5, 1, 0.35}, {"beside a job of her own", true, 1, 0.5, 0.15}} {
 		s := slowPool(20)
 		sealed := s.Submit(Order{Analyst: "ann", Shards: 600})
 		s.Submit(Order{Analyst: "ben", Shards: 20_000})
@@ -87,8 +98,10 @@ func TestChecksThatAreAskedForRunInTheAskersShare(t *testing.T) {
 		if unasked > 10 || asked < 50 || math.Abs(ben/benBefore/c.keeps-1) > 0.2 {
 			t.Errorf("%s: checks had %g runs and then %g, and the other analyst %g and then %g", c.name, unasked, asked, benBefore, ben)
 		}
-		s.Run(4 * time.Hour) // only whole pages count as done
-		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); p.Asked != (p.Left > 0) || p.Done < sealed.Shards/4 || p.Done+p.Left < sealed.Shards {
+		// The checks are worth five runs a shard, since the sample's engine is four times as slow.
+		hours := 5 * float64(sealed.Shards) / (c.leastShare * benBefore / c.bensShare)
+		s.RunUntil(time.Duration((hours-1)*float64(time.Hour)), func() bool { return s.isChecked(sealed) })
+		if p, _ := s.Ledger().CheckProgress(s.Ledger().Job(sealed.ID)); p.Asked || p.Left > 0 || p.Done < sealed.Shards {
 			t.Errorf("%s: the checks have come to %+v", c.name, p)
 		}
 	}
