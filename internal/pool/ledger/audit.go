@@ -14,7 +14,10 @@ func (l *Ledger) audit(command *schema.Command) {
 	if action := l.describe(command); action != "" {
 		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
 		l.lastAudit = AuditMark{l.index, l.time}
-		l.recentAudits[l.index%uint64(len(l.recentAudits))] = l.lastAudit
+		if l.recentAudits == nil {
+			l.recentAudits = map[uint64]AuditMark{}
+		}
+		l.recentAudits[l.index%keptAudits] = l.lastAudit
 		if l.changesRevocations(command) {
 			l.lastRevocation = l.index
 			l.revokedInHalt = l.pool.Halted != "" && (l.revokedInHalt || command.Actor != RepeatActor)
@@ -31,9 +34,12 @@ type AuditMark struct {
 // LastAudit returns the newest entry since the ledger was loaded, or zero.
 func (c *clerk) LastAudit() AuditMark { return c.lastAudit }
 
+// keptAudits is the most marks that a ledger remembers.
+const keptAudits = 1 << 12
+
 // AuditedLately spares most callers of [AuditMark.IsIn] a read of the store. If it is false, the store may still have the entry.
 func (c *clerk) AuditedLately(m AuditMark) bool {
-	return c.recentAudits[m.Index%uint64(len(c.recentAudits))] == m
+	return c.recentAudits[m.Index%keptAudits] == m
 }
 
 // LastAuditIn returns the newest entry in a store, or zero. A store is read only forward, so this halves the range.

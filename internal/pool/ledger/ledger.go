@@ -183,7 +183,7 @@ type clerk struct {
 	aside func(work func())
 	// These are not stored, so no rule may read them.
 	lastAudit      AuditMark
-	recentAudits   [1 << 12]AuditMark // by index
+	recentAudits   map[uint64]AuditMark // by index modulo keptAudits
 	lastRevocation uint64
 	revokedInHalt  bool
 
