@@ -134,7 +134,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel"})
 }
 
-// StartChecks has the checks of a sealed job or a set run at once, in the caller's share. They would otherwise wait for idle machines.
+// StartChecks has the checks of the caller's own sealed job or set run at once, in the caller's share. They would otherwise wait for idle machines.
 func (c *Client) StartChecks(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/checks"})
 }

@@ -14,12 +14,8 @@ func askForChecks(id uint64) *schema.Command {
 	return &schema.Command{Op: &schema.Command_AskChecks{AskChecks: id}}
 }
 
-// startChecks is for anyone who may read the job, since a reviewer relies on its seal too, and pays with a share of their own.
-func (s *server) startChecks(c *call) (any, error) {
-	job, err := s.namedJobOrSet(c)
-	if err != nil {
-		return nil, err
-	}
+// startChecks is not for a reader: the command reaches all of a set's jobs, even those that are not shared.
+func (s *server) startChecks(c *call, job snapshot) (any, error) {
 	return s.command(c, job.id, askForChecks(job.id))
 }
 

@@ -91,7 +91,7 @@ var routes = []route{
 	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, ofOwnJob((*server).cancelJob)},
 	{http.MethodPost, "/jobs/{job}/stop", analysts, withBody((*server).stopJob)},
 	{http.MethodPost, "/jobs/{job}/seal", analysts, ofOwnJob((*server).sealJob)},
-	{http.MethodPost, "/jobs/{job}/checks", analysts, (*server).startChecks},
+	{http.MethodPost, "/jobs/{job}/checks", analysts, ofOwnJob((*server).startChecks)},
 	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
 	{http.MethodGet, "/jobs/{job}/files/{hash}", analysts, ofOwnJob((*server).getJobFile)},
