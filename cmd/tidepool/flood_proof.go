@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -88,7 +89,17 @@ map and the report, and runs every shard again. It needs no pool or network.`
 	return cmd
 }
 
+var errVerifyInterrupted = errors.New("it was interrupted, so the study is neither verified nor shown to be wrong")
+
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	err := v.verify(cmd, args)
+	if err != nil && cmd.Context().Err() != nil { // or it would name the link at which it stopped
+		return errVerifyInterrupted
+	}
+	return err
+}
+
+func (v *verifyCommand) verify(cmd *cobra.Command, args []string) error {
 	if !(v.percent > 0 && v.percent <= 100) {
 		return fmt.Errorf("--percent is %v, but must be above 0 and at most 100", v.percent)
 	}

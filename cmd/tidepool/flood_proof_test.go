@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,18 +16,25 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
-func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
+// frozenStudy returns the path of an earlier release's export.
+func frozenStudy(t *testing.T) string {
+	t.Helper()
 	packed, readErr := os.ReadFile("../../models/flood/proof/testdata/method-3.zip.zst")
 	frozen, err := zstd.DecodeTo(nil, packed)
 	if err := errors.Join(readErr, err); err != nil {
 		t.Fatal(err)
 	}
-	export, keys := filepath.Join(t.TempDir(), "study.zip"), filepath.Join(t.TempDir(), "keys.toml")
+	export := filepath.Join(t.TempDir(), "study.zip")
 	if err := os.WriteFile(export, exporttest.Unpack(t, frozen)[0].Data, 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return export
+}
+
+func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	export, keys := frozenStudy(t), filepath.Join(t.TempDir(), "keys.toml")
 	if out, err := exec.CommandContext(t.Context(), "tidepool", "check-seal", export).CombinedOutput(); err == nil || !strings.Contains(string(out), "is a flood study's export") {
 		t.Errorf("check-seal: %v\n%s", err, out)
 	}
@@ -42,5 +50,18 @@ func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
 		if !strings.Contains(string(out), want) || (err == nil) != strings.Contains(want, "you gave") {
 			t.Errorf("with %s: %v\n%s", period, err, out)
 		}
+	}
+}
+
+func TestAnInterruptedVerifyBlamesNoLink(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	verify := newFloodVerifyCommand()
+	verify.SetArgs([]string{frozenStudy(t)})
+	verify.SilenceErrors, verify.SilenceUsage = true, true
+	if err := verify.ExecuteContext(ctx); !errors.Is(err, errVerifyInterrupted) {
+		t.Errorf("got %v", err)
 	}
 }

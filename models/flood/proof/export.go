@@ -38,6 +38,8 @@ type Exported struct {
 	ManyKeys bool
 }
 
+var errLaterSeal = errors.New("an earlier release ran this study on a later pool, whose seals its method cannot read; run it again with this release, then export it")
+
 // Export writes the export of the study at studyPath, whose run on a pool left its results in resultsDir.
 // It rebuilds every link first, by the method of the release that ran it, so what it writes will verify.
 func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch, fetchWater FetchWater) (Exported, error) {
@@ -61,6 +63,9 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	e.ManyKeys = jobs.checkOneKey(e.Jobs) != nil
 
 	if method, ok := frozenMethodOf(saved.Method, jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
+		if slices.ContainsFunc(e.Jobs, func(job flood.JobRecord) bool { return jobs.opened[job.Label].Seal.LeastLevel > 0 }) {
+			return Exported{}, errLaterSeal
+		}
 		name, locate := study.Files(studyPath)
 		verdict, err := method.Export(ctx, w, name, locate, resultsDir, dir)
 		if verdict.Link != "" {

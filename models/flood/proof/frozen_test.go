@@ -305,3 +305,33 @@ func freezeExports(t *testing.T) {
 		t.Fatalf("%v: %s", err, said)
 	}
 }
+
+// exportWithLargerPages exports release 0.7.0's study, as if a later pool had sealed one of its jobs.
+func exportWithLargerPages(t *testing.T) error {
+	const label = "split"
+	parts := exporttest.Unpack(t, frozenExports(t, 5).Get("pool.zip"))
+	earlier, err := bundle.Open(saved(t, parts.Get(jobPart(label))), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer earlier.Close()
+	files := exporttest.Unpack(t, parts.Get(jobPart(label)))
+	job := exporttest.Job{Contract: earlier.Contract, Submitted: files.Get("kernel-submitted.wasm"), Admitted: files.Get("kernel.wasm"), Inputs: map[string][]byte{}}
+	for _, input := range job.Contract.Inputs {
+		job.Inputs[input.Name] = files.Get("inputs/" + input.Name)
+	}
+	if err := earlier.EachSubtree(func(_ int, value []byte) error { job.Values = append(job.Values, bytes.Clone(value)); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	parts = parts.With(jobPart(label), (&notary{t: t}).sign(earlier.Seal.Job, job.At(t, 1), exporttest.Key))
+	_, err = exportAgain(t, io.Discard, studyAndResultsOf(parts), parts)
+	return err
+}
+
+func TestAnEarlierStudyWithLaterSealsIsNotSaidToHaveChanged(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	if err := exportWithLargerPages(t); !errors.Is(err, errLaterSeal) {
+		t.Errorf("got %v", err)
+	}
+}
