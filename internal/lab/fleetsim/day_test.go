@@ -25,6 +25,19 @@ func TestADayKeepsTheFleetBusyAndSmallJobsQuick(t *testing.T) {
 	}
 }
 
+// Their analysts' own large jobs and sweeps have used up the fair share.
+func TestADaysSlowestSmallJobsDoNotWaitForTheirAnalystsTurn(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	day := dayOf(400)
+	day.Tuning.VotesPerSecond /= 100 // as the fleet is a hundredth of a full one
+	day.Analysts, day.Sweeps, day.Variants, day.Shards, day.ShardTimes = 12, 2, 60, 100_000, 48
+	r, err := day.Watch(t.Context(), 1)
+	if err != nil || r.Small.Jobs < 50 || r.Small.P99 > 10 || r.InExodus.P99 > 15 {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
+
 // BenchmarkDay is for profiles of a leader with many jobs.
 func BenchmarkDay(b *testing.B) {
 	for b.Loop() {

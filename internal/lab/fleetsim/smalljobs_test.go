@@ -56,3 +56,20 @@ func TestALineOfSmallJobsKeepsTheFleetBusy(t *testing.T) {
 		t.Errorf("3,000 small jobs keep %.2f of the fleet busy", busy)
 	}
 }
+
+// Small jobs go ahead of their turn, which must not be a way round the fair share.
+func TestAStreamOfSmallJobsGetsOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	s := steadyPool(100, 1)
+	rival := s.Submit(Order{Analyst: "rival", Shards: 100_000})
+	s.Run(10 * time.Second)
+	before := s.usage()
+	for range 400 { // over twice what the fleet can do
+		s.Submit(Order{Shards: 50})
+		s.Run(100 * time.Millisecond)
+	}
+	after := s.usage()
+	if share := (after.spent[rival.Analyst] - before.spent[rival.Analyst]) / (after.all - before.all); share < 0.4 {
+		t.Errorf("the rival has had only %.2f of the fleet", share)
+	}
+}

@@ -20,6 +20,8 @@ type analyst struct {
 	slots      int
 	shortSince float64
 	precedent  precedent
+	// expressPaidAt is when the small jobs that have gone ahead will have been made up for.
+	expressPaidAt float64
 }
 
 type fairShare struct {
