@@ -114,6 +114,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [larger-pages](larger-pages.md) | How can a small job take few votes on a busy pool, and still end as soon on an idle one? |
+| | [small-jobs-on-a-full-fleet](small-jobs-on-a-full-fleet.md) | Where does a small job's time go on a full fleet, and when can a young sweep be stopped? |
 | | [shared-costs](shared-costs.md) | Which costs can jobs and waiting clients share, and what held a busy leader's votes up? |
 | | [small-jobs-cost](small-jobs-cost.md) | What does a small job cost the coordinators, and which part could go? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |

@@ -3,11 +3,13 @@ package fleetsim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
@@ -86,6 +88,37 @@ func TestASweepsSlowestVariantKeepsUpWithTheMean(t *testing.T) {
 				t.Errorf("with %s, at %v the slowest variant has %d shards, and the mean is %.0f", name, s.now, least, mean)
 			}
 			s.FailOver()
+		}
+	}
+}
+
+// A stop is refused while the slowest variant has under a quarter of the mean. The blocks under way then count for much.
+func TestAYoungSweepOfUnequalVariantsCanBeStopped(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const variants, costRatio = 60, 100
+	config := NewConfig(dayOf(100).Fleet)
+	config.Warm = true
+	config.Tuning.VotesPerSecond /= 400 // as the fleet is
+	s, shardTime := New(config), config.Fleet.ShardTime.Duration
+	s.Submit(Order{Analyst: "rival", Shards: 50_000})
+	s.Run(5 * shardTime)
+	sweep := s.sweepOf(1, 2000)
+	for i := 1; i < variants; i++ {
+		cost := 0.047 * math.Pow(costRatio, float64(i*7%variants)/(variants-1)) // with a mean of one
+		sweep = append(sweep, s.Submit(Order{Analyst: sweep[0].Analyst, Sweep: sweep[0].Sweep, Variant: fmt.Sprint(i + 1), Shards: 2000, Cost: cost}))
+	}
+	for _, stage := range []struct {
+		shardTimes time.Duration
+		leastShare float64
+	}{{30, 1.0 / ledger.LeastKept}, {60, 0.8}} {
+		s.Run(stage.shardTimes * shardTime)
+		least, all := sweep[0].Accepted, uint64(0)
+		for _, j := range sweep {
+			least, all = min(least, j.Accepted), all+j.Accepted
+		}
+		if mean := float64(all) / variants; float64(least) < max(stage.leastShare*mean, 1) {
+			t.Errorf("at %v the slowest variant has %d shards, and the mean is %.0f", s.now, least, mean)
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 	// On a full fleet, blocks grow to the width of a machine once votes take sparedShare of their budget. They
 	// grow on, to mostWidths times that, once they take as much of the leader's time.
 	sparedShare, mostWidths = 1.0 / 8, 4
-	// A variant's grow only to one part in blocksPerLead of the shards that it has had.
+	// A variant's block has one part in blocksPerLead of the shards that it has had, or more while the leader is short.
 	blocksPerLead = 4
 	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
 	smallAgent = 0.5
@@ -40,6 +40,9 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 	// A novice's block needs an extra run, and trust is earned by the block. So novices get the smallest that will do.
 	if w.outlook.horizon != never && d.ledger.Standing(a.Worker) == ledger.Trusted && d.mostlyTrusted(w) {
 		shards = max(shards, d.harmlessSize(a, w, cost))
+	}
+	if w.job.Order().Abreast { // a stop goes by the slowest variant, so none may have much of its work in one block
+		shards = min(shards, float64(w.contract.Shards-w.uncut.shards)*d.pace.growth()/blocksPerLead)
 	}
 	if w.valuesGrow() && w.job.ValueBytes() > 0 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))

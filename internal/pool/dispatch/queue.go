@@ -54,7 +54,7 @@ type place struct {
 type rank struct {
 	priority int32
 	shards   uint64
-	// lead is how many shards it had cut when its last turn ended, if it runs abreast.
+	// lead is how many shards it had come to when its last turn ended, if it runs abreast.
 	lead, serial uint64
 }
 

@@ -17,7 +17,7 @@ const (
 	// Jobs that run abreast have the fleet for turnSeconds each, since an agent loads a kernel anew for each job that it turns to.
 	turnSeconds = 2
 	// A turn has firstTurn shards, or one part in turnsPerLead of those that its job has had.
-	firstTurn, turnsPerLead = 8, 16
+	firstTurn, turnsPerLead = 4, 16
 )
 
 // canWait reports whether a job without a work needs none until its turn comes.
@@ -114,12 +114,13 @@ func (d *Dispatcher) rerank(w *work) {
 // advanceTurn follows a change in a job's uncut shards.
 func (d *Dispatcher) advanceTurn(w *work) {
 	d.stir(w.heads)
-	cut := w.contract.Shards - w.uncut.shards
+	// Shards that are under way count half, so a variant whose shards are long has more of them out, and is no further behind.
+	lead := (w.contract.Shards - w.uncut.shards + w.job.Screened()) / 2
 	switch {
 	case w.uncut.shards == 0:
 		d.queue.leave(w.id)
-	case w.job.Order().Abreast && float64(cut) >= float64(w.rank.lead)+w.turnShards():
-		w.rank.lead = cut
+	case w.job.Order().Abreast && float64(lead) >= float64(w.rank.lead)+w.turnShards():
+		w.rank.lead = lead
 		if w.hasTurn && w.hasOwnCrew() { // whose members may be in no other, and must not idle
 			slices.SortFunc(w.analyst.inTurn, compareWork)
 			return
