@@ -19,7 +19,7 @@ Two more rules changed less than seeds do, and were left out: to keep agents wit
 What remains is one long shard that runs twice in a row. To choose its confirmers from more candidates would help colluders.
 
 A small job is charged as any other. An analyst's go ahead only up to half of that analyst's part of the fleet and of the votes. With a hundred times that bound, a stream of them left a rival 4% of the fleet, in place of 44%.
-Nothing goes ahead while the leader is behind.
+Nothing goes ahead while the leader is behind, or while no slot will soon come free: behind endless shards, a job that was all cut got only one slot taken back for it.
 
 ## Young sweeps
 

@@ -1,5 +1,7 @@
 package dispatch
 
+import "slices"
+
 // Fresh work is mostly cut for an agent that has room, in the order of the fair share. On a full fleet a small job fares badly that way:
 // the fast agents are owed confirmations, and its analyst's large jobs have used up the share. So its blocks are all
 // cut at once, and each is drawn for whoever would end it first. See journal/small-jobs-on-a-full-fleet.md.
@@ -28,6 +30,9 @@ func (d *Dispatcher) hurry(w *work) {
 }
 
 func (d *Dispatcher) isExpress(w *work) bool {
+	census := &w.roster.census
 	isSmall := w.isOffered && w.outlook.urgent && w.contract.Shards+d.shardsBehind(w) <= expressShards && !w.job.Order().Abreast
-	return isSmall && w.roster.census.idleShare < idleEnough && !d.pace.behind && !w.hasOwnCrew()
+	// Where no slot will soon come free, it must stay uncut: only an analyst with fresh work gets a whole share of them taken back.
+	endsSoon := func(a *agent) bool { return a.overdueAt != never && d.firstEnd(a) < d.tuning.spedUp(longRun) }
+	return isSmall && census.idleShare < idleEnough && !d.pace.behind && !w.hasOwnCrew() && slices.ContainsFunc(census.panel, endsSoon)
 }
