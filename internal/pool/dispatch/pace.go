@@ -11,7 +11,7 @@ import (
 //   - It checks only in the time that votes leave.
 //   - Each lease spends one vote of a budget, which fills as fast as the leader can count. While that is spent, no block
 //     of any size is cut. So agents wait for work, and their answers never queue for long.
-//   - While it is short of time or of votes, its blocks grow. They shrink only while it has time for twice the votes.
+//   - While it is short of time or of votes, its blocks grow. They shrink only while it has time to spare.
 //
 // Its time is not its only limit. So it is also told when answers wait for long, whatever the cause. That shuts a gate:
 // no block is cut, and no late lease is rescued, since all only seem late. journal/one-budget-of-votes.md and overload.md have the figures.
@@ -25,7 +25,7 @@ const (
 	budgetShare, budgetSeconds = 0.95, 1
 	// While it is short, blocks double in each doublingSeconds, up to mostDoublings times. That fades while votes take under spareShare
 	// of its time. It does so only in shrinkShardTimes, or the leader would be behind again before it knew, but within longestShrink seconds.
-	doublingSeconds, mostDoublings, spareShare, shrinkShardTimes, longestShrink = 3, 2, 0.5, 8, 60
+	doublingSeconds, mostDoublings, spareShare, shrinkShardTimes, longestShrink = 3, 2, 0.7, 8, 60
 	// However late a tick is, it catches up on at most longestStride seconds.
 	longestStride = 0.02
 	// All else goes by about the last paceWindow seconds.
