@@ -9,3 +9,35 @@ One machine cannot answer these. The stand-ins for 400,000 machines need more co
 
 The first was tried on 16 hosts of 8 cores: one for the analysts, three coordinators, four with 32 gateways, and eight for the fleet. That is too few. These hosts pass their packets through a tunnel with one thread, which was full at 46,000 agents for each host.
 So the smallest set-up has a host of 2 cores for each gateway, and 40 of 4 cores for the fleet. The second question needs about ten hosts.
+
+## The surge
+
+Each run found faults that neither the simulator nor one machine had shown. The busy shares are the stand-ins' own. No run's results have been checked here against a local run.
+
+| Run | Hosts | Busy | Acknowledgements | After the leader's death |
+|---|---|---|---|---|
+| First (eb6554a8) | 16 | 59% from 130,000 agents, and 1% by 400,000 | all over 1 s | |
+| Second (811330c2) | 76 | Between 98% and 48%, in swings of three minutes, and about 50% at 400,000 | most over 1 s | Answers in 1.0 to 1.7 s |
+| Third (f90c9c09) | 76 | 99.8% up to 290,000 agents, 95% at 350,000, and 82% at 400,000 | 99% within 1 s | Answers in 1.1 to 1.8 s, and 90% of their rate in 4.6 to 11 s |
+
+The ranges in the last column are the analysts' count and the stand-ins'. In the third run the whole fleet accepted 327,000 shards a second, at 3.1 times the offered work for each.
+It was 64% busy in the minute after the leader's death, which lost 8 to 11 s of its time. The leader then had 6.3 GiB, and used 3.6 cores.
+
+| Run | What held it back | What changed |
+|---|---|---|
+| First | Each newcomer's log entry waited for a whole round of the lock. | [The log's steps go first](overload.md#small-entries-starved-the-log). |
+| First | Heartbeats filled the network, and agents then never stopped dialling. | [Fewer heartbeats, and agents rest](overload.md#a-storm-that-never-ended). |
+| Second | A link got one small frame into each round of the lock. | [Frames are joined](overload.md#a-frame-for-each-vote). |
+| Second | Each new job began with single shards. | [A hint lasts](surge-in-the-simulator.md#from-87-to-the-target). |
+| Second and third | Fault searches sent about as many probes as there were new blocks. | [They have a share of the votes](surge-in-the-simulator.md#fault-searches-flooded-the-leader), since after the third run. |
+| Third | Blocks stayed at their largest, as below. | They shrink sooner, since after the third run. |
+
+**Why the third run fell to 82%.** The leader was not the limit: it took only 9,600 votes a second as the fall began, and had taken 35,000 earlier with no queue. But a vote then had 92 shards, so a lease lasted about 45 s.
+A block waits for one lease and runs for another, two or three times over. That is most of the six minutes in which the fleet does one job for each of sixty analysts, and an analyst sends the next only after a seal.
+So we infer that most jobs were all cut, and the fleet had nothing fresh. The simulator shows that state, but no figure of the real run counts such jobs.
+
+Blocks shrank only while votes took under half of the leader's time, and a real leader's fixed costs kept it above that. The bound is now 70%. In the simulator that leaves the fleet as busy, and its last jobs end in 170 to 195 s, against 262 s. It has not been run on these hosts.
+
+**The pool's own count was wrong.** It said that 37% of the slots were busy, since it counted one slot for each lease. A large block now counts as all the slots that it fills. `doctor` goes by another count, which was right.
+
+**Still open.** Six minutes after the second run's analysts had stopped, some jobs were not sealed, and the fleet was under 10% busy. A fault search holds its job's seal, and one that cannot ask its liar sends the whole block to a fortieth of the fleet. That fits the tail's votes of 60 shards each, but so do the later checks of sealed jobs.

@@ -2,10 +2,12 @@ package fleetsim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -70,5 +72,19 @@ func TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet(t *testing.T) {
 	part := s.watchSurgePart("", 7*time.Minute, 1)
 	if t.Logf("%+v", part); part.Busy < 0.95 || part.QueueSeconds > 3 {
 		t.Errorf("%.2f of the slots are busy, and answers queue for %.1f s", part.Busy, part.QueueSeconds)
+	}
+}
+
+func TestALargeBlockCountsAsAllTheSlotsThatItFills(t *testing.T) {
+	t.Parallel()
+	s := busyHugeFleet(withoutRush)
+	s.Run(90 * time.Second)
+	counted := dispatch.NewFleet()
+	for _, m := range s.machines {
+		s.Dispatcher().AddToFleet(&counted, m.id)
+	}
+	busy := s.watchSurgePart("", time.Second, 1).Busy
+	if told := float64(counted.BusySlots) / float64(counted.Slots); math.Abs(told-busy) > 0.05 {
+		t.Errorf("%.2f of the slots are busy, and the pool says %.2f", busy, told)
 	}
 }

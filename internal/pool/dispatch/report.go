@@ -44,7 +44,7 @@ func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
 	}
 	fleet.Agents++
 	fleet.Slots += a.Offer().Slots
-	fleet.BusySlots += min(len(a.held), a.Offer().Slots)
+	fleet.BusySlots += min(max(len(a.held), a.busySlots), a.Offer().Slots) // a large block fills many
 	fleet.Standings[d.ledger.Standing(a.Worker)]++
 	fleet.Versions[a.Claims().Version]++
 	fleet.Platforms[a.Claims().Platform]++
