@@ -53,7 +53,7 @@ func (s *server) withOutputs(c *call, job snapshot) (_ client.Job, err error) {
 	}
 }
 
-// isFromOldCommand reports a caller that would drop failed_shards, and so show a part of a sum as the whole.
+// isFromOldCommand reports a caller that reads only exports of version 1. It would also drop failed_shards, and so show a part of a sum as the whole.
 func (c *call) isFromOldCommand() bool {
 	return c.Header.Get(client.LifeHeader) == client.LifeOfOldCommands
 }

@@ -127,6 +127,7 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
 	err := s.check(func(l *ledger.Ledger) (err error) {
+		order.SmallPages = c.isFromOldCommand() && l.GivesLargePages() // or it could not replay its job, nor export its study
 		keepEarlierSandbox(l, terms, submit)
 		release, err = s.letIn(l, terms, submit)
 		submit.LostPacks = s.lostPacks(l, order)

@@ -9,12 +9,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // networkKernel is a module that imports env.connect.
@@ -183,6 +185,20 @@ func TestOldCommandsGetNoOutputsThatLackShards(t *testing.T) {
 		}
 		if old := p.analyst.send(http.MethodGet, job+"/root", "", client.LifeHeader, "yes"); old.StatusCode != http.StatusConflict {
 			t.Errorf("an old command gets %d for an encoding that it cannot read", old.StatusCode)
+		}
+	}
+}
+
+func TestAnOldCommandsJobHasAnExportThatItCanRead(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	base := p.analyst.finish(kernels.Job{Shards: 2}).ID
+	for life, want := range map[string]reduce.LeastLevel{client.LifeOfOldCommands: 0, client.LifeAsTold: 1} {
+		answer := p.analyst.send(http.MethodPost, "/jobs/"+base+"/extend", `{"shards": 32}`, client.LifeHeader, life)
+		job := must(p.analyst.Wait(t.Context(), decode[client.Job](t, answer.body).ID, nil))
+		export := must(bundle.Open(p.analyst.export(job.ID), nil))
+		if export.Close(); export.Seal.LeastLevel != want {
+			t.Errorf("a caller that sends %q gets the least level %d, want %d", life, export.Seal.LeastLevel, want)
 		}
 	}
 }

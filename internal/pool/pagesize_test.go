@@ -26,6 +26,7 @@ func TestOnlyNewJobsOfLightShortShardsGetLargePages(t *testing.T) {
 		"a large job":           {schema.Version, 2_000_000, sums(682), &schema.Order{}, 3907},
 		"under earlier rules":   {6, 2000, sums(682), &schema.Order{}, 2000},
 		"long shards":           {schema.Version, 200, sums(682), &schema.Order{ShardSeconds: 60}, 200},
+		"an old command's":      {schema.Version, 200, sums(682), &schema.Order{SmallPages: true}, 200},
 		"wide values":           {schema.Version, 200, sums(10_000), &schema.Order{}, 200},
 		"many rows":             {schema.Version, 200, sums(1), &schema.Order{ConcatBytes: 1e5}, 200},
 		"files of unknown size": {schema.Version, 200, files, &schema.Order{}, 200},

@@ -26,10 +26,13 @@ const (
 	highestLeastLevel = 6
 )
 
+// GivesLargePages reports whether the rules in force do, and so whether an order may decline them.
+func (book *jobBook) GivesLargePages() bool { return book.RulesVersion() >= largePageRules }
+
 // leastLevelFor returns that of a new job.
 func (book *jobBook) leastLevelFor(c *contract.Contract, order *schema.Order) reduce.LeastLevel {
 	shardBytes := float64(reduce.MaxFixedBytes(c, 0)) + order.ConcatBytes + cmp.Or(order.FileBytes, float64(c.FileBytes()))
-	if book.RulesVersion() < largePageRules || book.rules.FewestPages == 0 || shardBytes > lightShardBytes || order.ShardSeconds >= longShardSeconds {
+	if !book.GivesLargePages() || book.rules.FewestPages == 0 || order.SmallPages || shardBytes > lightShardBytes || order.ShardSeconds >= longShardSeconds {
 		return 0
 	}
 	return reduce.LeastLevel(min(bits.Len64(max(c.Shards/book.rules.FewestPages, 1))-1, highestLeastLevel))

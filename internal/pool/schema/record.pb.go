@@ -2805,7 +2805,9 @@ type Order struct {
 	// Empty unless an input is kept. Then it has, for each input, the job among rests_on that has its files, or zero.
 	KeptBy []uint64 `protobuf:"fixed64,380,rep,packed,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	// How long its analyst expects a shard to take, or zero. It is only a hint to the dispatcher.
-	ShardSeconds  float64 `protobuf:"fixed64,310,opt,name=shard_seconds,json=shardSeconds,proto3" json:"shard_seconds,omitempty"`
+	ShardSeconds float64 `protobuf:"fixed64,310,opt,name=shard_seconds,json=shardSeconds,proto3" json:"shard_seconds,omitempty"`
+	// It comes from a command that reads only exports of version 1.
+	SmallPages    bool `protobuf:"varint,1090,opt,name=small_pages,json=smallPages,proto3" json:"small_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,6 +3001,13 @@ func (x *Order) GetShardSeconds() float64 {
 		return x.ShardSeconds
 	}
 	return 0
+}
+
+func (x *Order) GetSmallPages() bool {
+	if x != nil {
+		return x.SmallPages
+	}
+	return false
 }
 
 // The outputs that a job has read of a source.
@@ -6098,7 +6107,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xb1\x05\n" +
+	"idleSweeps\"\xd3\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -6127,7 +6136,9 @@ const file_record_proto_rawDesc = "" +
 	"parameters\x125\n" +
 	"\breadings\x18\xf3\x01 \x03(\v2\x18.tidepool.schema.ReadingR\breadings\x12\x18\n" +
 	"\akept_by\x18\xfc\x02 \x03(\x06R\x06keptBy\x12$\n" +
-	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
+	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\x12 \n" +
+	"\vsmall_pages\x18\xc2\b \x01(\bR\n" +
+	"smallPages\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\"\xf0\x05\n" +

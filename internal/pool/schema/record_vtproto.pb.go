@@ -818,6 +818,7 @@ func (m *Order) CloneVT() *Order {
 	r.Set = m.Set
 	r.Place = m.Place
 	r.ShardSeconds = m.ShardSeconds
+	r.SmallPages = m.SmallPages
 	if rhs := m.Contract; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4060,6 +4061,18 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SmallPages {
+		i--
+		if m.SmallPages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.KeptBy) > 0 {
 		for iNdEx := len(m.KeptBy) - 1; iNdEx >= 0; iNdEx-- {
@@ -8107,6 +8120,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if len(m.KeptBy) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.KeptBy)*8)) + len(m.KeptBy)*8
+	}
+	if m.SmallPages {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15827,6 +15843,26 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptBy", wireType)
 			}
+		case 1090:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29823,6 +29859,26 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptBy", wireType)
 			}
+		case 1090:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
