@@ -12,7 +12,7 @@ A job of up to 4,066 shards had a page for each shard, and no block is larger th
 | **A least level for each job, which its seal names** | A stop keeps the level, so any settled first shards fit. An extension may raise it. Two exports of one contract may differ, so comparing them first adds the finer one up. |
 
 The level leaves a job at least 16 pages, of at most 64 shards. It is zero for shards that write over 64 KiB, or are said to take 30 s. Those gain little, and are better audited and mended one by one.
-A seal names the level only if it changes the pages, so the exports of tiny and of large jobs are still of version 1.
+A seal names the level only if it changes the pages, so the exports of tiny and of large jobs are still of version 1. So are those of [an earlier command's jobs](bugs/old-study-on-a-new-pool.md).
 
 It costs three things. An audit of a job of under 2,000 shards recomputes at least a thirty-second of it. The sample on a second engine runs whole blocks, and took 1,880 runs for 1,000 shards where blocks had four.
 And checks after the seal were logged by whole pages, so a busy pool's new leader lost hours of them: one seal waited 24.7 hours in place of 19.1. They are now logged block by block, and it waits 18.3.

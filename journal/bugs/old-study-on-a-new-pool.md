@@ -1,4 +1,4 @@
-# An earlier release's study on an upgraded pool cannot be exported
+# An earlier release's study on an upgraded pool could not be exported
 
 **Found by** a model, in running a study with release 0.7.0's command on a new pool.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The pool gives a job of 32 shards or more [larger pages](../larger-pages.md), and so a seal of version 2. A study is exported and verified by the frozen program of its own method, which reads only version 1.
 
-**Why it is open.** The frozen programs would have to read version 2, or the pool keep small pages for the jobs of earlier commands. Neither has been tried.
+**Fix.** A job that an earlier command submits or extends keeps small pages. The pool knows such a command by a header that it sends. That also lets it replay its own jobs, and needs no change to the frozen programs. If this release's command extends one of such a study's jobs, and the study then uses it, `flood export` says to run the study again.
 
-**Meanwhile.** Run the study again with this release. Each of its jobs can still be exported by itself.
-
-**Test.** `TestKnownBug_old_study_on_a_new_pool`, in `models/flood/proof`, which is expected to fail.
+**Tests.** `TestAnOldCommandsJobHasAnExportThatItCanRead`, in `internal/api`, and `TestAnEarlierStudyWithLaterSealsIsNotSaidToHaveChanged`, in `models/flood/proof`.

@@ -16,9 +16,3 @@ func TestKnownBug_old_study_cannot_be_exported(t *testing.T) {
 		t.Errorf("%v: %s", err, said)
 	}
 }
-
-func TestKnownBug_old_study_on_a_new_pool(t *testing.T) {
-	if err := exportWithLargerPages(t); err != nil {
-		t.Error(err)
-	}
-}
