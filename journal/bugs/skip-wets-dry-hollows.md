@@ -6,6 +6,6 @@
 
 **Cause.** Water that falls freely over a notch rises evenly until the last moment, so [a skip](../flood-waits.md) lifted the polder up to 5 cm too high. The polder was given time to fall back, but what had spilt from it stayed.
 
-**Fix.** A skip is on trial for half an hour. Unless each pool that it lifted is then still rising, the flood goes back to a snapshot, and tries half as far. No hollow of those sites is wet now. Seven floods differ from the unskipped by 5 to 18 mm, and all of those are still filling when they are cut at 96 hours.
+**Fix.** A skip is on trial for half an hour. Unless each pool that it lifted is then still rising, and no lower than it was lifted, the flood goes back to a snapshot, and tries half as far. No hollow is wet now, at 600 further sites either. Without that second condition, two of 300 took up to 7 mm. With the first alone, seven of the 90 floods differed from the unskipped by 5 to 18 mm, and all of those were still filling when they were cut at 96 hours. On a sub-grid, such floods differed by up to 39 mm.
 
 **Test.** `TestASkipWetsNoHollowThatTheRiverCannotReach`, in `models/flood/hydro`.

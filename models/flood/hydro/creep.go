@@ -22,7 +22,7 @@ const (
 	// Such pools must have taken pooledShare of the water that the flood has stored.
 	mostFade, pooledShare = 0.25, 0.9
 	// A skip is on trial for two stretches, since in the first its pools spread over their shores. In the second, each
-	// that it lifted by over harmlessLift metres must rise by keptRise of what it did before.
+	// that it lifted by over harmlessLift metres must rise by keptRise of what it did before, and end no lower than it was lifted.
 	trialStretches, harmlessLift, keptRise = 2, 0.001, 0.1
 )
 
@@ -64,7 +64,9 @@ func (f *Flood) skip(c *creep, most float64) {
 		}
 	}
 	c.balance = f.Balance
-	c.stretches++
+	if c.stretches++; c.stretches%mostSkipped == 0 { // or skips that were halved to nothing would never be tried again
+		c.undone = max(c.undone-1, 0)
+	}
 }
 
 // judgeSkip is called after each stretch. It ends a trial that is due.
@@ -72,7 +74,7 @@ func (f *Flood) judgeSkip(c *creep) {
 	if c.unskipped == nil || c.stretches < trialStretches {
 		return
 	}
-	if slices.ContainsFunc(c.lifted, func(p pool) bool { return f.solver.meanRise(p.places, c.depth) < keptRise*p.rise }) {
+	if slices.ContainsFunc(c.lifted, func(p pool) bool { return c.hasStopped(f.solver, p) }) {
 		steps, shared := f.Steps, f.SharedSteps
 		*f = *c.unskipped.resume(f.river)
 		f.Steps, f.SharedSteps, c.stretches, c.undone = steps, shared, 0, c.undone+1
@@ -82,11 +84,13 @@ func (f *Flood) judgeSkip(c *creep) {
 	c.unskipped, c.lifted = nil, nil
 }
 
-func (s *solver) meanRise(places []int32, since []float32) (metres float64) {
-	for _, at := range places {
-		metres += float64(s.depth[at] - since[at])
+// hasStopped is for a pool at the end of its trial. One that was too high may have fallen so quickly that it is now swinging back.
+func (c *creep) hasStopped(s *solver, p pool) bool {
+	var first, second float64
+	for _, at := range p.places {
+		first, second = first+float64(c.rise[at]), second+float64(s.depth[at]-c.depth[at])
 	}
-	return metres / float64(len(places))
+	return first+second < 0 || second < keptRise*p.rise*float64(len(p.places))
 }
 
 // skipAtMost reports whether the water has risen steadily enough.

@@ -72,7 +72,11 @@ func besideHollows(seed uint64) (river hydro.River, flow float64, hollows []int)
 }
 
 func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
+	seeds := []uint64{129, 297} // in which a polder falls back so quickly that it swings up again
 	for seed := range uint64(32) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		river, flow, hollows := besideHollows(seed)
 		flood := river.Flood(flow)
 		for _, hollow := range hollows {
