@@ -91,3 +91,21 @@ func TestAnExportOrARequestStartsAJobsChecks(t *testing.T) {
 	contains(t, p.analyst.run("start-checks", asked.ID), "the rest are under way")
 	contains(t, p.operator.run("audit-log"), "asked for the checks of")
 }
+
+func TestTheCountOfChecksCoversWhatAJobRestsOn(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	stopMachines := p.join(paced(4, 0), "")
+	p.operator.run("pool", "idle-checks", "off")
+	source := p.analyst.finish(kernels.Job{Shards: pairedShards})
+	reader := p.analyst.job("wait", p.analyst.job("submit", writeReader(t, source, p.analyst.export(source.ID))).ID)
+	if reader.Checks.Left < source.Checks.Left {
+		t.Errorf("a job has the checks %+v, and its source %+v", reader.Checks, source.Checks)
+	}
+	stopMachines()
+	p.operator.run("pool", "idle-checks", "on")
+	contains(t, p.analyst.run("start-checks", reader.ID), "the rest are under way")
+	p.operator.run("pool", "idle-checks", "off")
+	if checks := p.analyst.job("status", reader.ID).Checks; checks.Asked {
+		t.Errorf("checks are off, but are said to be under way: %+v", checks)
+	}
+}

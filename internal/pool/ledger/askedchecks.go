@@ -47,9 +47,10 @@ type CheckProgress struct {
 	Asked bool
 }
 
-// CheckProgress returns that of a sealed job, with the jobs that it extends.
+// CheckProgress returns that of a sealed job, with all the jobs that it rests on.
 func (book *jobBook) CheckProgress(j *Job) (p CheckProgress, known bool) {
-	for p.Asked = true; j != nil; j = book.Job(j.record.Order.Extends) {
+	p.Asked = !book.pool.ChecksOff && j.Dispute() == nil // or none is under way, whoever has asked
+	for _, j := range append([]*Job{j}, book.sourcesOf(j)...) {
 		if _, known = j.Unchecked(thirdVote); !known {
 			return CheckProgress{}, false
 		}
