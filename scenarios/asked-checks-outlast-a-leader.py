@@ -50,7 +50,7 @@ faults: list[str] = []
 if stranger.call("start-checks", jobs["silent"])["exit"] == 0:
     faults.append("a stranger has started checks")
 calls = [(owners[name], ["start-checks", jobs[name]]) for name in ("asks", "grouped", "deletes", "twice", "twice")]
-calls += [(reader, ["start-checks", jobs["shares"]]), (owners["exports"], ["export", jobs["exports"], "-o", "exports.zip"])]
+calls += [(reader, ["export", jobs["shares"], "-o", "shares.zip"]), (owners["exports"], ["export", jobs["exports"], "-o", "exports.zip"])]
 with ThreadPoolExecutor(len(calls)) as lanes:
     list(lanes.map(lambda call: call[0].insist(*call[1]), calls))
 owners["deletes"].must("job", "delete", jobs.pop("deletes"))
