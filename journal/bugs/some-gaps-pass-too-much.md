@@ -12,6 +12,7 @@
 | With ends that slope at 1 in 2, or 1 in 3, on cells of 1 m | 2.73, or 2.77 |
 | Between a dike and a hillside | 1.98 |
 | A bridge of 10 m over a deep channel of 20, 30 and 50 m | 1.62, 1.83 to 1.94, and 0.99 |
+| 20 m wide, in a levee beside [a river of 20 or 40 m](streets-are-taken-for-gaps.md) | 1.76, or 1.94 |
 | Drowned in 2 m of water, where the drop should be 0.5 m | 1.13 |
 | The same, where it should be 0.05 to 0.2 m | 2.07 to 2.11 |
 
@@ -25,4 +26,4 @@ So the land behind fills too soon, and the water before stands too low: 1.1 m wh
 - For the others, search in metres and not in cells, at a few levels of water and not by one cell's rise, and let one flank be a hillside. A limit must then count the speed that the water brings, or it will throttle rivers, as it [does streets](streets-are-taken-for-gaps.md).
 - Or delete the search, and charge each face for the speed that its water has gained since the face before. That is the missing term, and would cover every kind. It costs time in each step, and the comparisons with other models must be made again.
 
-**Test.** `TestKnownBug_some_gaps_pass_too_much`, which has one gap of each kind.
+**Test.** `TestKnownBug_some_gaps_pass_too_much`, which has one gap of each kind but that beside a river.

@@ -25,9 +25,10 @@ A real crossing loses some head too, which this comparison leaves out.
 
 The oracle takes its gaps from the same search, so it cannot show a false find. Its 24 valleys have no dike, but have 170 gaps, nearly all between two scattered cells of wall. These moved its depths by over 0.01 m in six valleys, and by 0.27 m at most.
 
-**Left to try.**
+**Partly fixed.** The figures above are from before this. The wide water must now also go on, unbroken, for over twice the gap's width. With side streets of 10 or 20 m the street has 0.50 m again, and the valleys have 139 gaps. With side streets of 30 m it ponds as before.
 
-- In `opensOut`, ask that the wide water also be over twice as long as the gap is wide. In a trial, that passed this test and the tests of gaps. It would still take a street below a square for a gap, and it has not run on Muncie.
-- Add the speed that the water brings, from a few widths upstream, to the throat's head. That mends the cause, and [other gaps](some-gaps-pass-too-much.md) need it too.
+That has a price. A gap of 20 m in a levee, beside a river of 20 or 40 m, passed 0.97 to 0.98 of its critical flow. It is no longer found, and passes 1.76 to 1.94, with only friction as in release 0.7.0. Beside a river of 50 m it passes 0.99.
 
-**Test.** `TestKnownBug_streets_are_taken_for_gaps`.
+**Left to try.** Add the speed that the water brings, from a few widths upstream, to the throat's head. That mends the cause, makes the new rule needless, and [other gaps](some-gaps-pass-too-much.md) need it too.
+
+**Tests.** `TestASlopingStreetIsNoGap`, and `TestKnownBug_streets_are_taken_for_gaps` for the wide side streets.

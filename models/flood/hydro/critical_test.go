@@ -3,6 +3,7 @@ package hydro_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -82,6 +83,51 @@ func TestARiverBetweenTwoLeveesIsNoOpening(t *testing.T) {
 		}
 		if openings := terrain.Openings(); len(openings) > 0 {
 			t.Errorf("at a slant of %d it has the openings %v", slant, openings)
+		}
+	}
+}
+
+// fedFromTheWest returns a steady river that drains to the east. Its flow enters where the west edge is below 1 m.
+func fedFromTheWest(columns, rows int, side, flow, slope float64, bed func(x, y float64) float64) hydro.River {
+	river, inflow := flat(columns, rows, side), hydro.Inflow{Flow: hydro.Series{{}, {Seconds: 25 * side, Base: flow}}}
+	for cell := range river.Terrain.Bed {
+		river.Terrain.Bed[cell] = bed((float64(cell%columns)+0.5)*side, (float64(cell/columns)+0.5)*side)
+		if cell%columns == 0 && river.Terrain.Bed[cell] < 1 {
+			inflow.Cells = append(inflow.Cells, cell)
+		} else if cell%columns == columns-1 {
+			river.Outlets = append(river.Outlets, hydro.Outlet{Cell: cell, Slope: slope})
+		}
+	}
+	river.Inflows, river.Seconds, river.Steady = []hydro.Inflow{inflow}, 500*side, true
+	return river
+}
+
+// streetDepths floods a straight street of 10 m that runs downhill between raised blocks, past level side streets.
+// Its flow is Manning's for one depth. It returns the deepest water as a share of that, at each of three slopes.
+func streetDepths(block, sideStreet float64) (shares []float64) {
+	const columns, width, depth, manning = 60, 10, 0.5, 0.02
+	for _, slope := range []float64{0.005, 0.01, 0.03} {
+		flow := width * math.Pow(depth, 5.0/3) * math.Sqrt(slope) / manning
+		river := fedFromTheWest(columns, 10, 5, flow, slope, func(x, y float64) float64 {
+			if math.Abs(y-25) > width/2 && (math.Mod(x, block+sideStreet) < block || x > 280) {
+				return 6 - slope*x
+			}
+			return -slope * x
+		})
+		river.Settings.Manning = manning
+		flood, most := river.Flood(0), 0.0
+		for column := 10; column < 55; column++ {
+			most = max(most, flood.Depth(4*columns+column))
+		}
+		shares = append(shares, most/depth)
+	}
+	return shares
+}
+
+func TestASlopingStreetIsNoGap(t *testing.T) {
+	for _, c := range []struct{ block, sideStreet float64 }{{40, 10}, {20, 10}, {40, 20}} {
+		if shares := streetDepths(c.block, c.sideStreet); slices.Max(shares) > 1.2 {
+			t.Errorf("with %+v, its water is %.2f times as deep as it should be", c, shares)
 		}
 	}
 }

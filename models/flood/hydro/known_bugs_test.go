@@ -4,25 +4,11 @@ package hydro_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
-
-// fedFromTheWest returns a steady river that drains to the east. Its flow enters where the west edge is below 1 m.
-func fedFromTheWest(columns, rows int, side, flow, slope float64, bed func(x, y float64) float64) hydro.River {
-	river, inflow := flat(columns, rows, side), hydro.Inflow{Flow: hydro.Series{{}, {Seconds: 25 * side, Base: flow}}}
-	for cell := range river.Terrain.Bed {
-		river.Terrain.Bed[cell] = bed((float64(cell%columns)+0.5)*side, (float64(cell/columns)+0.5)*side)
-		if cell%columns == 0 && river.Terrain.Bed[cell] < 1 {
-			inflow.Cells = append(inflow.Cells, cell)
-		} else if cell%columns == columns-1 {
-			river.Outlets = append(river.Outlets, hydro.Outlet{Cell: cell, Slope: slope})
-		}
-	}
-	river.Inflows, river.Seconds, river.Steady = []hydro.Inflow{inflow}, 500*side, true
-	return river
-}
 
 // mostFlow returns the most that a column can pass, by Bernoulli, from the level and speed in an earlier one.
 // Its own water may stand at any level from the tail's up. Nothing is lost on the way, so real gaps pass less.
@@ -91,20 +77,8 @@ func TestKnownBug_some_gaps_pass_too_much(t *testing.T) {
 	}
 }
 
-// A straight street of 10 m runs downhill between blocks of 40 m, past level side streets. Its flow is Manning's for one depth.
 func TestKnownBug_streets_are_taken_for_gaps(t *testing.T) {
-	const columns, width, depth, manning = 60, 10, 0.5, 0.02
-	for _, slope := range []float64{0.005, 0.01, 0.03} {
-		flow := width * math.Pow(depth, 5.0/3) * math.Sqrt(slope) / manning
-		river := fedFromTheWest(columns, 10, 5, flow, slope, func(x, y float64) float64 {
-			if math.Abs(y-25) > width/2 && (math.Mod(x, 50) < 40 || x > 280) {
-				return 6 - slope*x
-			}
-			return -slope * x
-		})
-		river.Settings.Manning = manning
-		if got := river.Flood(0).Depth(4*columns + 29); got > 1.2*depth {
-			t.Errorf("at a slope of %g a crossing has %.2f m of water, and not %.2f", slope, got, depth)
-		}
+	if shares := streetDepths(40, 30); slices.Max(shares) > 1.2 {
+		t.Errorf("between side streets of 30 m, the water is %.2f times as deep as it should be", shares)
 	}
 }

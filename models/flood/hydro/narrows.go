@@ -133,6 +133,7 @@ func (h heading) faces() int { return max(h.down, -h.down) + max(h.right, -h.rig
 
 // opensOut reports whether water that leaves some narrows one way soon has over three times their width, at a third of their height.
 // Only then is it nearly still before it comes to them. A river between two levees, or in a deep channel, is not.
+// It must stay so wide for over twice their width, since water runs straight across a side street.
 func (t *Terrain) opensOut(n Narrows, across, away heading) bool {
 	width := len(n.Faces)
 	near, far := t.CellsOf(n.Faces[width/2])
@@ -141,8 +142,11 @@ func (t *Terrain) opensOut(n Narrows, across, away heading) bool {
 		level = lower(level, (float64(2*t.Sill(t.CellsOf(face)))+n.Flank)/3)
 	}
 	for _, start := range [...]int{near, far} {
-		for _, cell := range t.walk(start, away, level, int(widestCrest/t.CellSize)+width) {
-			if len(t.walk(cell, across, level, 3*width))+len(t.walk(cell, heading{-across.down, -across.right}, level, 3*width)) >= 3*width {
+		wide := 0
+		for _, cell := range t.walk(start, away, level, int(widestCrest/t.CellSize)+3*width) {
+			if len(t.walk(cell, across, level, 3*width))+len(t.walk(cell, heading{-across.down, -across.right}, level, 3*width)) < 3*width {
+				wide = 0
+			} else if wide++; wide > 2*width {
 				return true
 			}
 		}
