@@ -49,20 +49,41 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 		return nil, err
 	}
 	options.Set, options.Abreast = set.ID, true
-	for i, v := range variants {
+	for _, i := range filledFirst(set, len(variants)) {
+		v := variants[i]
 		options.Place, options.Parameters = strconv.Itoa(i+1), v.Parameters
 		options.Labels = slices.Concat(labels, []string{fmt.Sprintf("variant:%d/%d", i+1, len(variants))}, jobfile.Assignments(v.Parameters))
 		job, err := c.submitChecked(ctx, v.Job, options)
 		if err != nil {
 			return submitted, err
 		}
-		if job.State == Cancelled { // none is new yet, since variants are made in order
+		if job.State == Cancelled { // none is new yet
 			return nil, fmt.Errorf("sweep %s was submitted before, and its variant %d was stopped or cancelled: choose another id to run it again", id, i+1)
 		}
 		submitted = append(submitted, Variant{Number: i + 1, Parameters: v.Parameters, Job: job})
 	}
+	slices.SortFunc(submitted, byNumber)
 	return submitted, nil
 }
+
+// filledFirst orders the indexes of a sweep's variants. Those that it has come first, so that one which differs refuses the sweep before any job is made.
+func filledFirst(set Job, variants int) []int {
+	has := map[int]bool{}
+	for _, v := range cmp.Or(set.Members, &Members{}).Variants() {
+		has[v.Number-1] = true
+	}
+	var filled, lacking []int
+	for i := range variants {
+		if has[i] {
+			filled = append(filled, i)
+		} else {
+			lacking = append(lacking, i)
+		}
+	}
+	return append(filled, lacking...)
+}
+
+func byNumber(a, b Variant) int { return cmp.Compare(a.Number, b.Number) }
 
 // Variants returns the current jobs of a sweep, in order and without outputs.
 func (m *Members) Variants() (variants []Variant) {
@@ -70,7 +91,7 @@ func (m *Members) Variants() (variants []Variant) {
 		number, _ := strconv.Atoi(job.Place)
 		variants = append(variants, Variant{Number: number, Parameters: job.Parameters, Job: job})
 	}
-	slices.SortStableFunc(variants, func(a, b Variant) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortStableFunc(variants, byNumber)
 	return variants
 }
 

@@ -115,3 +115,15 @@ func TestSweepsAreWholeThroughALeadersDeath(t *testing.T) {
 		t.Errorf("the pool has %d jobs", jobs)
 	}
 }
+
+func TestAnotherFileUnderASweepsIDFillsNoneOfItsGaps(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.analyst.run("sweep", "submit", writeSweep(t, 4), "--id", "s")
+	first := must(p.analyst.FindSet(t.Context(), client.Sweep, "s")).Members.Variants()[0]
+	p.analyst.run("job", "cancel", first.ID)
+	p.analyst.run("job", "delete", first.ID)
+	p.analyst.refused("another contract", "sweep", "submit", writeSweep(t, 5), "--id", "s")
+	if jobs := must(p.analyst.FindSet(t.Context(), client.Sweep, "s")).Members.Count; jobs != 3 {
+		t.Errorf("after the refusal the sweep has %d jobs, and it had 3", jobs)
+	}
+}
