@@ -15,6 +15,7 @@ The *day* below has 400 machines of `desktops`, 12 analysts and two sweeps. The 
 | An ending job's lease is sent while another urgent one runs, by itself | 13.3 to 15.6 | 17.2 to 17.5 | 8.4 | 4.9 |
 | **Both, and the first draw looks at 32 agents and allows for a long shard** | 4.1 to 6.1 | 7.3 to 12.1 | 7.9 | 4.4 |
 
+With the sweeps' changes below, the crowd's p99 is 6.6 to 9.5 over 48 seeds, in place of 7.4 to 10.2, and the day's is 5.0 to 6.7 over four.
 Two more rules changed less than seeds do, and were left out: to keep agents with room from taking a small job first, and to expect a free slot before a wide block has ended.
 What remains is one long shard that runs twice in a row. To choose its confirmers from more candidates would help colluders.
 
@@ -39,3 +40,4 @@ Turns of one block were left out, since the leader would have a job in hand for 
 A shorter deadline for a young sweep's blocks gained about 0.05, but moved their leases back and forth between agents. To make each variant's first block urgent gained nothing.
 
 So a sweep does not reach 0.8 until its variants have about 100 shards each, and later if they are unequal and votes are short.
+On real processes, `tidelab bench mix --agents 600 --shards 30000 --variants 30 --faster 8` gave 0.76 at about 35 shards each, and all ten sweeps were stopped. That is one run.
