@@ -112,6 +112,7 @@ def test_a_wait_shows_a_bar_and_can_be_interrupted(job_file: JobFile, monkeypatc
             pass
 
     monkeypatch.setattr("sys.stderr", Screen())
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a shell's background job starts with it ignored
     with pytest.raises(KeyboardInterrupt):
         job.wait()
     assert "shards:" in shown[0]
