@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -20,6 +22,26 @@ func TestACancelledSweepIsNotCalledSubmitted(t *testing.T) {
 	pool := must(client.New(gateways(t, inTurn(running, noSuchEndpoint, answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}), another))))
 	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}, {Job: jobFile(t)}}, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "another id") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestASweepIsSentAgainIfItsOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	var firstCall atomic.Pointer[string]
+	pool := must(client.New(gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/variants") {
+			running(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		call := r.Header.Get(client.RequestHeader)
+		if firstCall.CompareAndSwap(nil, &call); call == *firstCall.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		answer(http.StatusOK, json.RawMessage(`{"job": "1", "members": {}}`))(w, r)
+	})))
+	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}}, client.SubmitOptions{}); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *Client) submitAtOnce(ctx context.Context, set Job, variants []jobfile.V
 		wanted.Variants = append(wanted.Variants, NewVariant{formsOf[v.Local][at], v.Contract.Args, v.Parameters})
 	}
 	whole, err := c.withUploads(ctx, files, options.OnUpload, func() (Job, error) {
-		return c.job(ctx, request{method: http.MethodPost, path: "/sets" + segment(set.ID) + "/variants" + asked, body: wanted, lively: true})
+		return c.postVariants(ctx, request{method: http.MethodPost, path: "/sets" + segment(set.ID) + "/variants" + asked, body: wanted, lively: true})
 	})
 	if refused, ok := errors.AsType[*Error](err); ok {
 		isOldPool := refused.Status == http.StatusNotFound || strings.HasPrefix(refused.Message, "this needs newer rules")
@@ -62,6 +62,19 @@ func (c *Client) submitAtOnce(ctx context.Context, set Job, variants []jobfile.V
 	}
 	if err == nil && whole.Members == nil {
 		err = errors.New("the pool's answer is no sweep")
+	}
+	return whole, err
+}
+
+// postVariants asks again if it loses contact. Thousands of variants can keep a slow leader from showing life, and a repeat makes no job twice.
+func (c *Client) postVariants(ctx context.Context, r request) (Job, error) {
+	const repeats = 2
+	whole, err := c.job(ctx, r)
+	_, unknown := errors.AsType[*UnknownOutcomeError](err)
+	for try := 0; unknown && try < repeats && ctx.Err() == nil; try++ {
+		if again, failure := c.job(ctx, r); failure == nil {
+			return again, nil
+		}
 	}
 	return whole, err
 }
