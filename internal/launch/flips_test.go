@@ -18,7 +18,7 @@ var plantedBugs = mutant.Bugs{
 	// It flips a bit of every value that it adds up, after it has checked the hash.
 	addsWrongly: {{
 		File:  "internal/keeper/keeper.go",
-		Sound: "}\n\t\treturn addWithinLimit(folder, piece, value)", Broken: "}\nreturn addWithinLimit(folder, piece, append([]byte{value[0] ^ 2}, value[1:]...))",
+		Sound: "err := addWithinLimit(folder, piece, value)", Broken: "err := addWithinLimit(folder, piece, append([]byte{value[0] ^ 2}, value[1:]...))",
 	}},
 	misremembers: {{
 		File:  "internal/pool/ledger/ending.go",

@@ -149,6 +149,8 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 		t.Run(filepath.Base(pattern), func(t *testing.T) {
 			g := startGroup(t, 3)
 			g.fillStores()
+			g.write(1, 2000) // which only the log holds, or its damage might need no new store
+			g.converge()
 			m := g.members[0]
 			id, store := m.id(), m.storeNumber()
 			g.stop(m)
