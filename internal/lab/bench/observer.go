@@ -119,6 +119,7 @@ type yield struct {
 
 // watchYield returns a function that ends the watch. That one returns another, which waits for the pool's answers.
 func (o observer) watchYield(ctx context.Context) (end func() func() yield) {
+	fmt.Fprintln(o.rig.setup.Progress, "measuring from now on")
 	before, load, from := o.readAccepted(ctx), o.rig.watchServers(), time.Since(o.rig.readyAt)
 	return func() func() yield {
 		after, to := o.readAccepted(ctx), time.Since(o.rig.readyAt)
