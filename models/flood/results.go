@@ -88,12 +88,13 @@ type Scenario struct {
 	Maps   []MapLoss   `json:"maps,omitempty"`
 	Jobs   []JobRecord `json:"jobs"`
 
-	Curve          ord.Curve   `json:"-"`
-	Ranking        ord.Ranking `json:"-"` // the Curve, in fast mode
-	BuildingLoss   []float64   `json:"-"` // average annual, over the simulated years
-	BuildingChance []float64   `json:"-"` // of any loss in a year
-	WetChance      []float64   `json:"-"` // for each of the solver's cells, in a year
-	DepthMaps      []DepthMap  `json:"-"`
+	Inputs         *study.Scenario `json:"-"`
+	Curve          ord.Curve       `json:"-"`
+	Ranking        ord.Ranking     `json:"-"` // the Curve, in fast mode
+	BuildingLoss   []float64       `json:"-"` // average annual, over the simulated years
+	BuildingChance []float64       `json:"-"` // of any loss in a year
+	WetChance      []float64       `json:"-"` // for each of the solver's cells, in a year
+	DepthMaps      []DepthMap      `json:"-"`
 
 	layout *subgrid.Layout
 	film   film
@@ -170,7 +171,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	for i, jobs := range plan.Scenarios {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
 		scenario := readYears(s, jobs.allYears())
-		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
+		scenario.Name, scenario.Changes, scenario.Inputs = s.Scenarios[i].Name, s.Scenarios[i].Changes, &s.Scenarios[i]
 		record, cells := job.Record(), 0
 		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
 		if jobs.layout != nil {

@@ -26,8 +26,8 @@ var (
 var ErrESRI = errors.New("it is in ESRI's own JSON, not GeoJSON")
 
 // ReadGeoJSON reads a FeatureCollection, one feature at a time. Errors start with name.
-func ReadGeoJSON(name string, r io.Reader) (*Layer, error) {
-	c := collection{Layer: Layer{System: crs.WGS84}, decoder: json.NewDecoder(r), columns: map[string]int{}, header: []string{""}, hasText: map[int]bool{}}
+func ReadGeoJSON(name string, r io.Reader, want Want) (*Layer, error) {
+	c := collection{Layer: Layer{System: crs.WGS84}, want: want, decoder: json.NewDecoder(r), columns: map[string]int{}, header: []string{""}, hasText: map[int]bool{}}
 	if err := c.read(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -40,6 +40,7 @@ func ReadGeoJSON(name string, r io.Reader) (*Layer, error) {
 
 type collection struct {
 	Layer
+	want    Want
 	decoder *json.Decoder
 	columns map[string]int
 	header  []string // the features' ids first
@@ -145,9 +146,8 @@ func (c *collection) readFeature() error {
 	if feature.Attributes != nil && feature.Properties == nil {
 		return ErrESRI
 	}
-	at, err := feature.Geometry.point()
-	if err != nil {
-		return err
+	if s, ok := feature.Geometry.shape(); !ok || !c.add(s, c.want) {
+		return c.want.refusal()
 	}
 	for key := range feature.Properties {
 		if _, known := c.columns[key]; !known {
@@ -166,7 +166,6 @@ func (c *collection) readFeature() error {
 		}
 	}
 	c.rows = append(c.rows, row)
-	c.addPoint(at)
 	return nil
 }
 
@@ -201,16 +200,24 @@ type geometry struct {
 	Coordinates json.RawMessage
 }
 
-func (g *geometry) point() (point, error) {
+var geometryKinds = map[string]struct {
+	holds Want
+	lacks int
+}{
+	"Point": {Places, 3}, "MultiPoint": {Places, 2}, "LineString": {Lines, 2}, "MultiLineString": {Lines, 1}, "Polygon": {Areas, 1}, "MultiPolygon": {Areas, 0},
+}
+
+func (g *geometry) shape() (_ shape, ok bool) {
 	if g == nil {
-		return nowhere, nil
+		return shape{}, true
 	}
 	// Every kind is read as a MultiPolygon, by wrapping it in the lists that it lacks.
-	lacks, ok := map[string]int{"Point": 3, "MultiPoint": 2, "Polygon": 1, "MultiPolygon": 0}[g.Type]
+	kind, ok := geometryKinds[g.Type]
+	lacks := kind.lacks
 	var lists [][][][]float64
 	wrapped := slices.Concat([]byte("[[[")[:lacks], g.Coordinates, []byte("]]]")[:lacks])
-	if !ok || len(g.Coordinates) == 0 || json.Unmarshal(wrapped, &lists) != nil || lacks == 2 && len(lists[0][0]) != 1 {
-		return nowhere, errGeometry
+	if !ok || len(g.Coordinates) == 0 || json.Unmarshal(wrapped, &lists) != nil || kind.holds == Places && (len(lists) != 1 || len(lists[0]) != 1 || len(lists[0][0]) != 1) {
+		return shape{}, false
 	}
 	polygons := make([]polygon, len(lists))
 	for i, rings := range lists {
@@ -218,11 +225,11 @@ func (g *geometry) point() (point, error) {
 		for j, ring := range rings {
 			for _, position := range ring {
 				if len(position) < 2 {
-					return nowhere, errGeometry
+					return shape{}, false
 				}
 				polygons[i][j] = append(polygons[i][j], point{x: position[0], y: position[1]})
 			}
 		}
 	}
-	return placeOf(polygons), nil
+	return shape{kind.holds, polygons}, true
 }

@@ -27,8 +27,8 @@ const (
 )
 
 // ReadGeoPackage reads a layer of the file at path, or its only one if layerName is empty. Errors start with name.
-func ReadGeoPackage(name, path, layerName string) (*Layer, error) {
-	l, err := readGeoPackage(name, path, layerName)
+func ReadGeoPackage(name, path, layerName string, want Want) (*Layer, error) {
+	l, err := readGeoPackage(name, path, layerName, want)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -69,7 +69,7 @@ func checkAtRest(path string) error {
 	return nil
 }
 
-func readGeoPackage(name, path, layerName string) (*Layer, error) {
+func readGeoPackage(name, path, layerName string, want Want) (*Layer, error) {
 	if err := checkAtRest(path); err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func readGeoPackage(name, path, layerName string) (*Layer, error) {
 		return nil, err
 	}
 	defer rows.Close()
-	return l, l.readRows(name, rows, entry.geometry)
+	return l, l.readRows(name, rows, entry.geometry, want)
 }
 
 // layerEntry is what a GeoPackage's own tables say of a layer.
@@ -151,7 +151,7 @@ func (e layerEntry) system() (*crs.System, error) {
 	return crs.Parse(e.wkt)
 }
 
-func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string) error {
+func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string, want Want) error {
 	header, err := rows.Columns()
 	if err != nil {
 		return err
@@ -174,9 +174,8 @@ func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string) err
 			return err
 		}
 		blob, _ := values[geometry].([]byte)
-		at, err := pointOfBlob(blob)
-		if err != nil {
-			return fmt.Errorf("feature %d: %w", len(cells)+1, err)
+		if s, ok := shapeOfBlob(blob); !ok || !l.add(s, want) {
+			return fmt.Errorf("feature %d: %w", len(cells)+1, want.refusal())
 		}
 		row := make([]string, len(values))
 		for i, value := range values {
@@ -186,7 +185,6 @@ func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string) err
 			}
 		}
 		cells = append(cells, row)
-		l.addPoint(at)
 	}
 	l.Table = table.OfFeatures(name, header, cells, hasText)
 	return rows.Err()

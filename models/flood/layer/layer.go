@@ -1,5 +1,5 @@
 // Package layer reads the features of a GeoJSON file, a GeoPackage or a Shapefile as a table, with
-// one point for each row: the feature's own, or one in its footprint.
+// one point for each row: the feature's own, or one in its footprint. It can give their lines or outlines instead.
 package layer
 
 import (
@@ -19,6 +19,7 @@ type Layer struct {
 	*table.Table
 	X, Y   []float64   // NaN for a feature with no geometry
 	System *crs.System // nil if the file does not say
+	Paths  [][]Path    // of each feature, in place of those, if Areas or Lines are wanted
 	// Span is the width and height of the box around the widest footprint, and Widest its row. Points have no span.
 	Span   [2]float64
 	Widest int

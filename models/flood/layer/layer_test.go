@@ -31,8 +31,8 @@ func TestBothFormatsGiveTheSameLayer(t *testing.T) {
 		t.Fatal(err)
 	}
 	for format, read := range map[string]func() (*Layer, error){
-		"GeoJSON":    func() (*Layer, error) { return ReadGeoJSON("f", bytes.NewReader(fileBytes(t, geoJSONFile))) },
-		"GeoPackage": func() (*Layer, error) { return ReadGeoPackage("f", oddPath, "shapes") },
+		"GeoJSON":    func() (*Layer, error) { return ReadGeoJSON("f", bytes.NewReader(fileBytes(t, geoJSONFile)), Places) },
+		"GeoPackage": func() (*Layer, error) { return ReadGeoPackage("f", oddPath, "shapes", Places) },
 	} {
 		l, err := read()
 		if err != nil {
@@ -56,12 +56,12 @@ func TestRefusals(t *testing.T) {
 		inCollection(`{"type": "MultiPoint", "coordinates": [[0,0],[1,1]]}`): "feature 1: its geometry is neither",
 		inCollection(`{"type": "Point", "coordinates": [0]}`):                "feature 1: its geometry is neither",
 	} {
-		if _, err := ReadGeoJSON("f", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadGeoJSON("f", strings.NewReader(text), Places); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", text, err, want)
 		}
 	}
 	for layerName, want := range map[string]string{"": `["roads" "shapes"]; name one`, "shape": "name one", "roads": "feature 1: its geometry is neither"} {
-		if _, err := ReadGeoPackage("f", geoPackageFile, layerName); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadGeoPackage("f", geoPackageFile, layerName, Places); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("layer %q: got %v, want %s", layerName, err, want)
 		}
 	}
@@ -70,7 +70,7 @@ func TestRefusals(t *testing.T) {
 func FuzzGeoJSON(f *testing.F) {
 	f.Add(fileBytes(f, geoJSONFile))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if l, err := ReadGeoJSON("f", bytes.NewReader(data)); err == nil && (len(l.X) != l.Len() || len(l.Y) != l.Len()) {
+		if l, err := ReadGeoJSON("f", bytes.NewReader(data), Places); err == nil && (len(l.X) != l.Len() || len(l.Y) != l.Len()) {
 			t.Errorf("%d rows have %d points", l.Len(), len(l.X))
 		}
 	})
@@ -88,7 +88,7 @@ func FuzzGeoPackage(f *testing.F) {
 		if err := os.WriteFile(path, data, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if l, err := ReadGeoPackage("f", path, "shapes"); err == nil {
+		if l, err := ReadGeoPackage("f", path, "shapes", Places); err == nil {
 			if _, _ = l.SparseNumbers("value"); len(l.X) != l.Len() {
 				t.Errorf("%d rows have %d points", l.Len(), len(l.X))
 			}
@@ -129,12 +129,12 @@ func TestANumberThatIsStoredAsTextIsNeverTakenForAThousandth(t *testing.T) {
 	})
 	for format, read := range map[string]func() (*Layer, error){
 		"GeoJSON": func() (*Layer, error) {
-			return ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {"value": "250.000", "height": 0.5}}]}`))
+			return ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {"value": "250.000", "height": 0.5}}]}`), Places)
 		},
 		"GeoPackage": func() (*Layer, error) {
-			return ReadGeoPackage("f", editedGeoPackage(t, "ALTER TABLE shapes DROP value; ALTER TABLE shapes ADD value TEXT DEFAULT '250.000'"), "shapes")
+			return ReadGeoPackage("f", editedGeoPackage(t, "ALTER TABLE shapes DROP value; ALTER TABLE shapes ADD value TEXT DEFAULT '250.000'"), "shapes", Places)
 		},
-		"Shapefile": func() (*Layer, error) { return ReadShapefile("f", shp, asText, "") },
+		"Shapefile": func() (*Layer, error) { return ReadShapefile("f", shp, asText, "", Places) },
 	} {
 		l, err := read()
 		if err != nil {
@@ -147,7 +147,7 @@ func TestANumberThatIsStoredAsTextIsNeverTakenForAThousandth(t *testing.T) {
 	for properties, want := range map[string]float64{
 		`"worth": 250.000`: 250, `"worth": "250.000", "height": "0,5"`: 250_000, `"worth": "250,000", "height": "0.5"`: 250_000, `"worth": "250.5"`: 250.5,
 	} {
-		l, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {`+properties+`}}]}`))
+		l, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {`+properties+`}}]}`), Places)
 		if err != nil || l.Alias(map[string]string{"val_struct": "worth"}) != nil {
 			t.Fatal(err)
 		}
@@ -159,28 +159,29 @@ func TestANumberThatIsStoredAsTextIsNeverTakenForAThousandth(t *testing.T) {
 
 func TestGeoJSONAsArcGISWritesIt(t *testing.T) {
 	l, err := ReadGeoJSON("f", strings.NewReader(`{"crs": {"type": "name", "properties": {"name": "EPSG:102100"}},
-		"features": [{"id": 0, "geometry": {"type": "Point", "coordinates": [1, 2, null]}, "properties": {"FID": 7}}]}`))
+		"features": [{"id": 0, "geometry": {"type": "Point", "coordinates": [1, 2, null]}, "properties": {"FID": 7}}]}`), Places)
+
 	if err != nil {
 		t.Fatal(err)
 	}
 	if ids, err := l.Texts(IDColumn); fmt.Sprint(ids, l.System.Code) != "[7] 3857" {
 		t.Errorf("got %v in %s, %v", ids, l.System.Name, err)
 	}
-	if _, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"attributes": {"FID": 7}, "geometry": {"x": 1, "y": 2}}]}`)); !errors.Is(err, ErrESRI) {
+	if _, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"attributes": {"FID": 7}, "geometry": {"x": 1, "y": 2}}]}`), Places); !errors.Is(err, ErrESRI) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAViewIsALayer(t *testing.T) {
 	const register = `; INSERT INTO gpkg_geometry_columns SELECT 'doubled', column_name, geometry_type_name, srs_id, z, m FROM gpkg_geometry_columns WHERE table_name = 'shapes'`
-	l, err := ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, geom, 2 * value AS value FROM shapes`+register), "doubled")
+	l, err := ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, geom, 2 * value AS value FROM shapes`+register), "doubled", Places)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if values, err := l.SparseNumbers("value"); fmt.Sprint(values) != "[2.468 NaN 6 NaN 10]" {
 		t.Errorf("got %v, %v", values, err)
 	}
-	_, err = ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, ST_Centroid(geom) AS geom FROM shapes`+register), "doubled")
+	_, err = ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, ST_Centroid(geom) AS geom FROM shapes`+register), "doubled", Places)
 	if !strings.Contains(fmt.Sprint(err), "is a view") {
 		t.Errorf("got %v", err)
 	}
@@ -198,7 +199,7 @@ func TestAGeoPackageInMidEditIsRefusedUnderAnyName(t *testing.T) {
 			paths = append(paths, link)
 		}
 		for _, path := range paths {
-			if _, err := ReadGeoPackage("f", path, "shapes"); !strings.Contains(fmt.Sprint(err), want) {
+			if _, err := ReadGeoPackage("f", path, "shapes", Places); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("%s, as %s: got %v", statements, filepath.Base(path), err)
 			}
 		}

@@ -19,13 +19,13 @@ var ErrShapefile = errors.New("its .shp and .dbf files are damaged, or were edit
 
 // ReadShapefile reads the features of a .shp file and its .dbf, whose texts are in the code page that its .cpg names, if it has one.
 // The layout is that of ESRI's technical description of 1998. Errors start with name.
-func ReadShapefile(name string, shp, dbf []byte, codePage string) (*Layer, error) {
-	points, err := readShapes(shp)
+func ReadShapefile(name string, shp, dbf []byte, codePage string, want Want) (*Layer, error) {
+	shapes, err := splitShapes(shp)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	header, records, hasText, ok := readDBF(dbf, codePage)
-	if !ok || len(records) != len(points) {
+	if !ok || len(records) != len(shapes) {
 		return nil, fmt.Errorf("%s: %w", name, ErrShapefile)
 	}
 	l, rows := new(Layer), make([][]string, 0, len(records))
@@ -34,53 +34,56 @@ func ReadShapefile(name string, shp, dbf []byte, codePage string) (*Layer, error
 		header = append(header, IDColumn)
 	}
 	for i, record := range records {
-		if record != nil {
-			rows = append(rows, append(record, strconv.Itoa(i))[:len(header)])
-			l.addPoint(points[i])
+		if record == nil {
+			continue
+		}
+		rows = append(rows, append(record, strconv.Itoa(i))[:len(header)])
+		r := reader{data: shapes[i], order: binary.LittleEndian}
+		if s := r.shape(); r.failed || !l.add(s, want) {
+			return nil, fmt.Errorf("%s: feature %d: %w", name, i+1, want.refusal())
 		}
 	}
 	l.Table = table.OfFeatures(name, header, rows, hasText)
 	return l, nil
 }
 
-// readShapes follows the records after the file's header. Each is its number and its length in 16-bit words, both big-endian, and then a shape.
-func readShapes(shp []byte) (points []point, err error) {
+// splitShapes follows the records after the file's header. Each is its number and its length in 16-bit words, both big-endian, and then a shape.
+func splitShapes(shp []byte) (shapes [][]byte, err error) {
 	const headerBytes = 100
 	if len(shp) < headerBytes {
 		return nil, ErrShapefile
 	}
 	for rest := shp[headerBytes:]; len(rest) > 0; {
-		if len(rest) < 8 || int(binary.BigEndian.Uint32(rest)) != len(points)+1 || int(binary.BigEndian.Uint32(rest[4:])) > (len(rest)-8)/2 {
+		if len(rest) < 8 || int(binary.BigEndian.Uint32(rest)) != len(shapes)+1 || int(binary.BigEndian.Uint32(rest[4:])) > (len(rest)-8)/2 {
 			return nil, ErrShapefile
 		}
 		end := 8 + 2*int(binary.BigEndian.Uint32(rest[4:]))
-		r := reader{data: rest[8:end], order: binary.LittleEndian}
-		points, rest = append(points, r.shape()), rest[end:]
-		if r.failed {
-			return nil, fmt.Errorf("feature %d: %w", len(points), errGeometry)
-		}
+		shapes, rest = append(shapes, rest[8:end]), rest[end:]
 	}
-	return points, nil
+	return shapes, nil
 }
 
 // shape reads one record. Heights and measures come last, so they need no skipping.
-func (r *reader) shape() point {
+func (r *reader) shape() shape {
 	const boxBytes = 32
 	switch r.word() {
 	case 0:
-		return nowhere
+		return shape{}
 	case 1, 11, 21: // a point, with a height, or with a measure
-		return r.point()
+		return dot(r.point())
 	case 8, 18, 28: // points
 		r.take(boxBytes)
 		r.failed = r.word() != 1 || r.failed
-		return r.point()
+		return dot(r.point())
 	case 5, 15, 25: // polygons
 		r.take(boxBytes)
-		return placeOf(polygonsOf(r.rings()))
+		return shape{Areas, polygonsOf(r.rings())}
+	case 3, 13, 23: // lines
+		r.take(boxBytes)
+		return shape{Lines, []polygon{r.rings()}}
 	}
 	r.failed = true
-	return nowhere
+	return shape{}
 }
 
 func (r *reader) rings() (rings [][]point) {

@@ -25,7 +25,7 @@ func TestAShapefileGivesTheSameFeatures(t *testing.T) {
 		"footprints": `[0 1 2] [yard wings lost] ["3" "" "5"] [3 8.5 NaN] [2 1 NaN]`,
 	} {
 		shp, dbf := shapefile(t, name)
-		if l, err := ReadShapefile("f", shp, dbf, "CP850"); err != nil || described(l) != want {
+		if l, err := ReadShapefile("f", shp, dbf, "CP850", Places); err != nil || described(l) != want {
 			t.Errorf("%s: %v\n got %s\nwant %s", name, err, described(l), want)
 		}
 	}
@@ -33,7 +33,7 @@ func TestAShapefileGivesTheSameFeatures(t *testing.T) {
 
 func TestADeletedRecordIsLeftOut(t *testing.T) {
 	shp, dbf := shapefile(t, "footprints")
-	l, err := ReadShapefile("f", shp, bytes.Replace(dbf, []byte(" yard"), []byte("*yard"), 1), "")
+	l, err := ReadShapefile("f", shp, bytes.Replace(dbf, []byte(" yard"), []byte("*yard"), 1), "", Places)
 	if want := `[1 2] [wings lost] ["" "5"] [8.5 NaN] [1 NaN]`; err != nil || described(l) != want {
 		t.Errorf("%v: %s", err, described(l))
 	}
@@ -42,12 +42,12 @@ func TestADeletedRecordIsLeftOut(t *testing.T) {
 func TestAShapefileThatIsCutShortIsRefused(t *testing.T) {
 	shp, dbf := shapefile(t, "footprints")
 	for size := range shp {
-		if _, err := ReadShapefile("f", shp[:size], dbf, ""); !errors.Is(err, ErrShapefile) {
+		if _, err := ReadShapefile("f", shp[:size], dbf, "", Places); !errors.Is(err, ErrShapefile) {
 			t.Fatalf("%d bytes of the .shp: %v", size, err)
 		}
 	}
 	for size := range len(dbf) - 1 { // the last only marks the end
-		if _, err := ReadShapefile("f", shp, dbf[:size], ""); !errors.Is(err, ErrShapefile) {
+		if _, err := ReadShapefile("f", shp, dbf[:size], "", Places); !errors.Is(err, ErrShapefile) {
 			t.Fatalf("%d bytes of the .dbf: %v", size, err)
 		}
 	}
@@ -59,7 +59,7 @@ func FuzzShapefile(f *testing.F) {
 		f.Add(shp, dbf)
 	}
 	f.Fuzz(func(t *testing.T, shp, dbf []byte) {
-		if l, err := ReadShapefile("f", shp, dbf, ""); err == nil && len(l.X) != l.Len() {
+		if l, err := ReadShapefile("f", shp, dbf, "", Places); err == nil && len(l.X) != l.Len() {
 			t.Errorf("%d rows have %d points", l.Len(), len(l.X))
 		}
 	})

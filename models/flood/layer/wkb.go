@@ -8,30 +8,27 @@ import (
 
 // The kinds of geometry in Well-Known Binary. ISO adds 1000 for heights, 2000 for measures, and 3000 for both.
 const (
-	wkbPoint, wkbLine, wkbPolygon, wkbMultiPoint, wkbMultiPolygon = 1, 2, 3, 4, 6
-	wkbArcs, wkbCompoundCurve, wkbCurvePolygon, wkbMultiSurface   = 8, 9, 10, 12
+	wkbPoint, wkbLine, wkbPolygon, wkbMultiPoint, wkbMultiLine, wkbMultiPolygon = 1, 2, 3, 4, 5, 6
+	wkbArcs, wkbCompoundCurve, wkbCurvePolygon, wkbMultiCurve, wkbMultiSurface  = 8, 9, 10, 11, 12
 )
 
-// pointOfBlob reads a GeoPackage's geometry: "GP", a version, flags, a system's number,
+// shapeOfBlob reads a GeoPackage's geometry: "GP", a version, flags, a system's number,
 // an envelope whose size the flags give, and then Well-Known Binary.
-func pointOfBlob(blob []byte) (point, error) {
+func shapeOfBlob(blob []byte) (_ shape, ok bool) {
 	const headerBytes, emptyFlag = 8, 0x10
 	if len(blob) == 0 {
-		return nowhere, nil
+		return shape{}, true
 	}
 	if len(blob) < headerBytes || string(blob[:3]) != "GP\x00" || blob[3]>>1&7 > 4 {
-		return nowhere, errGeometry
+		return shape{}, false
 	}
 	if blob[3]&emptyFlag != 0 {
-		return nowhere, nil
+		return shape{}, true
 	}
 	r := reader{data: blob}
 	r.take(headerBytes + []int{0, 32, 48, 48, 64}[blob[3]>>1&7])
-	at := r.geometry()
-	if r.failed {
-		return nowhere, errGeometry
-	}
-	return at, nil
+	s := r.geometry()
+	return s, !r.failed
 }
 
 // A reader of geometry gives zeros once it has failed.
@@ -65,17 +62,21 @@ func (r *reader) kind() uint32 {
 	return code % 1000
 }
 
-func (r *reader) geometry() point {
+func (r *reader) geometry() shape {
 	switch kind := r.kind(); {
 	case kind == wkbPoint, kind == wkbMultiPoint && r.word() == 1 && r.kind() == wkbPoint:
-		return r.point()
+		return dot(r.point())
 	case kind == wkbPolygon, kind == wkbCurvePolygon:
-		return placeOf([]polygon{r.polygon(kind)})
+		return shape{Areas, []polygon{r.polygon(kind)}}
 	case kind == wkbMultiPolygon, kind == wkbMultiSurface:
-		return placeOf(listOf(r, func() polygon { return r.polygon(r.kind()) }))
+		return shape{Areas, listOf(r, func() polygon { return r.polygon(r.kind()) })}
+	case kind == wkbLine, kind == wkbArcs, kind == wkbCompoundCurve:
+		return shape{Lines, []polygon{{r.course(kind)}}}
+	case kind == wkbMultiLine, kind == wkbMultiCurve:
+		return shape{Lines, []polygon{listOf(r, r.ring)}}
 	}
 	r.failed = true
-	return nowhere
+	return shape{}
 }
 
 func (r *reader) point() point {
@@ -92,8 +93,9 @@ func (r *reader) polygon(kind uint32) polygon {
 }
 
 // ring reads the outline of a curved footprint, as ArcGIS keeps a bay window.
-func (r *reader) ring() []point {
-	kind := r.kind()
+func (r *reader) ring() []point { return r.course(r.kind()) }
+
+func (r *reader) course(kind uint32) []point {
 	if kind == wkbCompoundCurve {
 		return slices.Concat(listOf(r, func() []point { return r.curve(r.kind()) })...)
 	}

@@ -37,7 +37,7 @@ func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLos
 	if holdsAgainstBaseline(results, scenario) {
 		change = new(toCents(loss - results.Scenarios[0].BuildingLoss[i]))
 	}
-	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], change, leftOut}
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value * scenario.Inputs.ValueFactor(i)), toCents(loss), scenario.BuildingChance[i], change, leftOut}
 }
 
 // holdsAgainstBaseline reports whether every comparison from a scenario back to the baseline has given a difference.

@@ -23,8 +23,8 @@ type Fact struct {
 // Describe puts a study into words.
 func Describe(s *study.Study) []Fact {
 	var value float64
-	for _, b := range s.Buildings {
-		value += b.Value
+	for row, b := range s.Buildings {
+		value += float64(b.Value * s.Scenarios[0].ValueFactor(row))
 	}
 	uncertainty := "None: central curves, floors and values."
 	if s.UncertaintyIncluded {

@@ -9,11 +9,13 @@ import (
 
 // The kinds of change in which two scenarios can differ. The sea and the flows are the climate, which nobody builds.
 const (
-	WorksChange  = "the works"
-	MapsChange   = "the flood maps"
-	FloorsChange = "the floors"
-	SeaChange    = "the sea"
-	FlowsChange  = "the flows"
+	WorksChange     = "the works"
+	MapsChange      = "the flood maps"
+	FloorsChange    = "the floors"
+	BuildingsChange = "the buildings"
+	ValuesChange    = "the values"
+	SeaChange       = "the sea"
+	FlowsChange     = "the flows"
 )
 
 // differencesFrom names the kinds of change in which one scenario differs from another.
@@ -24,11 +26,13 @@ func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 	}{
 		{WorksChange, func(f scenarioFile) any { // all but the other kinds, so that no new key goes unseen
 			f.Name, f.Against, f.Maps, f.RaiseFloors, f.RaiseWhere, f.SeaRise, f.FlowFactor = "", "", nil, 0, nil, 0, nil
-			f.DamageBegins = nil
+			f.DamageBegins, f.RemoveWhere, f.ValueFactor, f.ValueWhere = nil, nil, nil, nil
 			return f
 		}},
 		{MapsChange, func(f scenarioFile) any { return []any{f.Maps, f.DamageBegins} }},
 		{FloorsChange, func(f scenarioFile) any { return fmt.Sprint(f.RaiseFloors, f.RaiseWhere) }},
+		{BuildingsChange, func(f scenarioFile) any { return fmt.Sprint(f.RemoveWhere) }},
+		{ValuesChange, func(f scenarioFile) any { return []any{f.ValueFactor, fmt.Sprint(f.ValueWhere)} }},
 		{SeaChange, func(f scenarioFile) any { return f.SeaRise }},
 		{FlowsChange, func(f scenarioFile) any { return fmt.Sprint(f.FlowFactor) }}, // 2 and 2.0 are one factor
 	} {

@@ -77,7 +77,7 @@ func (f *folder) readProjection(name string, r *grid.Raster) error {
 	return nil
 }
 
-func (f *folder) shapefile(name string, file rawFile) (*layer.Layer, error) {
+func (f *folder) shapefile(name string, file rawFile, want layer.Want) (*layer.Layer, error) {
 	whole := func(file rawFile) ([]byte, error) {
 		if file.size > maxTextBytes {
 			return nil, fmt.Errorf("%s has more than 1 GiB; convert it with: %s", file.Name(), layerCommand("", withExtension(file.Name(), ".shp")))
@@ -94,7 +94,7 @@ func (f *folder) shapefile(name string, file rawFile) (*layer.Layer, error) {
 	if dbfName == "" {
 		return nil, fmt.Errorf("%s has no %s beside it, which holds a Shapefile's columns", name, withExtension(name, ".dbf"))
 	}
-	features, err := layer.ReadShapefile(name, shp, dbf, strings.TrimSpace(string(codePage)))
+	features, err := layer.ReadShapefile(name, shp, dbf, strings.TrimSpace(string(codePage)), want)
 	if errors.Is(err, layer.ErrShapefile) {
 		return nil, fmt.Errorf("%w; convert it with: %s", err, layerCommand("", file.Name()))
 	} else if err != nil {

@@ -164,6 +164,9 @@ type scenarioFile struct {
 	Levees      []levee           `toml:"levee"`
 	RaiseFloors float64           `toml:"raise_floors"`
 	RaiseWhere  map[string]any    `toml:"raise_where"`
+	RemoveWhere map[string]any    `toml:"remove_where"`
+	ValueFactor *float64          `toml:"value_factor"`
+	ValueWhere  map[string]any    `toml:"value_where"`
 	SeaRise     float64           `toml:"sea_rise"`
 	FlowFactor  any               `toml:"flow_factor"`
 
@@ -175,6 +178,8 @@ type scenarioFile struct {
 
 type levee struct {
 	Line  [][]float64    `toml:"line"`
+	Lines string         `toml:"lines"`
+	Layer string         `toml:"layer"`
 	Cells string         `toml:"cells"`
 	Where map[string]any `toml:"where"`
 	Crest *float64       `toml:"crest"`

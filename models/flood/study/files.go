@@ -142,8 +142,12 @@ func (f *folder) table(key, name string, anyOf ...string) (*table.Table, error) 
 	return features.Table, nil
 }
 
-// layer reads a GeoPackage, a Shapefile, GeoJSON, or a table with no geometry.
+// layer reads the places of a GeoPackage, a Shapefile or GeoJSON, or a table with no geometry.
 func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Layer, error) {
+	return f.features(key, name, layerName, layer.Places, anyOf...)
+}
+
+func (f *folder) features(key, name, layerName string, want layer.Want, anyOf ...string) (*layer.Layer, error) {
 	file, err := f.open(key, name)
 	if err != nil {
 		return nil, err
@@ -152,17 +156,19 @@ func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Lay
 	start, _ := io.ReadAll(utf8Of(bytes.NewReader(file.start)))
 	switch {
 	case file.starts(sqliteMagic):
-		return layer.ReadGeoPackage(name, file.Name(), layerName)
+		return layer.ReadGeoPackage(name, file.Name(), layerName, want)
 	case layerName != "":
 		return nil, fmt.Errorf("%s is not a GeoPackage, so it has no layer %q", name, layerName)
 	case file.starts(layer.ShapefileMagic):
-		return f.shapefile(name, file)
+		return f.shapefile(name, file, want)
 	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) && file.size <= maxTextBytes:
-		features, err := layer.ReadGeoJSON(name, bufio.NewReader(utf8Of(file)))
+		features, err := layer.ReadGeoJSON(name, bufio.NewReader(utf8Of(file)), want)
 		if errors.Is(err, layer.ErrESRI) {
 			err = fmt.Errorf("%w; convert it with: %s", err, layerCommand("", file.Name()))
 		}
 		return features, err
+	case want != layer.Places:
+		return nil, fmt.Errorf("%s is not a GeoPackage, a Shapefile or GeoJSON; convert it with: %s", name, layerCommand("", file.Name()))
 	}
 	text, err := file.text()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/layer"
 	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
@@ -73,6 +74,9 @@ func (l *loader) sketchLevee(f levee, drawn *sketch) (levee *walls.Levee, err er
 	if err != nil {
 		return nil, err
 	}
+	if f.Lines != "" {
+		return levee, l.sketchLines(f, levee, drawn)
+	}
 	points, err := l.leveePoints(f)
 	if err != nil {
 		return nil, err
@@ -99,21 +103,52 @@ func (l *loader) sketchLevee(f levee, drawn *sketch) (levee *walls.Levee, err er
 	return levee, nil
 }
 
+// sketchLines takes each line of a layer as if the study file had it.
+func (l *loader) sketchLines(f levee, levee *walls.Levee, drawn *sketch) error {
+	if f.Line != nil || f.Cells != "" {
+		return errNoCourse
+	}
+	features, err := l.readPaths("lines", f.Lines, f.Layer, f.Where, layer.Lines)
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Concat(features...) {
+		line := make([][]float64, len(path.X))
+		for i, x := range path.X {
+			line[i] = []float64{x, path.Y[i]}
+		}
+		corners, err := l.pointsOfLine(line)
+		if err != nil {
+			return fmt.Errorf("%s, in the line from (%.10g, %.10g): %w; clip the layer, or choose its lines with where", f.Lines, path.X[0], path.Y[0], err)
+		}
+		drawn.lines = append(drawn.lines, walls.Line(l.allOnGrid(corners), levee)...)
+	}
+	return nil
+}
+
+var errNoCourse = errors.New("give either a line of two or more points, or a file of cells, or a layer of lines")
+
 // leveePoints returns those of a line in their order, or those of a table.
-func (l *loader) leveePoints(f levee) (points []walls.Point, err error) {
+func (l *loader) leveePoints(f levee) (_ []walls.Point, err error) {
 	var written []point
 	switch {
+	case f.Layer != "":
+		err = errors.New("layer goes with the key lines")
 	case len(f.Line) >= 2 && f.Cells == "" && f.Where == nil:
 		written, err = l.pointsOfLine(f.Line)
 	case f.Cells != "" && f.Line == nil:
 		written, err = l.pointsListed(f)
 	default:
-		err = errors.New("give either a line of two or more points, or a file of cells")
+		err = errNoCourse
 	}
+	return l.allOnGrid(written), err
+}
+
+func (l *loader) allOnGrid(written []point) (points []walls.Point) {
 	for _, p := range written {
 		points = append(points, l.onGrid(p))
 	}
-	return points, err
+	return points
 }
 
 func (l *loader) pointsOfLine(line [][]float64) (points []point, err error) {

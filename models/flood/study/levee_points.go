@@ -14,7 +14,7 @@ func (l *loader) pointsListed(f levee) (listed []point, err error) {
 	if err != nil {
 		return nil, err
 	}
-	chosen, err := t.Matches(asText(f.Where))
+	chosen, err := matching(t.Table, f.Where)
 	if err != nil {
 		return nil, err
 	}

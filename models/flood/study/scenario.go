@@ -1,14 +1,11 @@
 package study
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -58,13 +55,16 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts, l.raiseFloors, l.scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{
+		l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts,
+		l.raiseFloors, l.scaleValues, l.removeBuildings, l.scaleFlows,
+	} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
 	}
 	if len(s.Changes) == 0 {
-		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, fragility, a culvert, sea_rise or flow_factor")
+		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, remove_where, value_factor, fragility, a culvert, sea_rise or flow_factor")
 	}
 	return s, nil
 }
@@ -93,42 +93,6 @@ func (l *loader) reopenEdges(f scenarioFile, s *Scenario) error {
 		return nil
 	}
 	return l.openEdges(&s.Site.River)
-}
-
-func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
-	if f.RaiseFloors == 0 && f.RaiseWhere == nil {
-		return nil
-	}
-	unit, err := lengthUnit("raise_floors", cmp.Or(l.file.Terrain.ElevationUnit, l.file.Terrain.Unit, l.file.Buildings.HeightUnit))
-	if err != nil {
-		return err
-	}
-	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, unit.widened(maxHeight)}); err != nil {
-		return err
-	}
-	chosen, err := l.inventory.Matches(asText(f.RaiseWhere))
-	if err != nil {
-		return err
-	}
-	buildings, count := slices.Clone(s.Portfolio.Buildings), int64(0)
-	for row := range buildings {
-		if chosen[row] {
-			buildings[row].Floor += unit.toSI(f.RaiseFloors)
-			count++
-		}
-	}
-	s.Portfolio.Buildings = buildings
-	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", humanize.Comma(count), f.RaiseFloors, unit.Name))
-	return nil
-}
-
-// asText lets a filter say basement = 1 as well as basement = "1".
-func asText(where map[string]any) map[string]string {
-	texts := map[string]string{}
-	for column, value := range where {
-		texts[column] = fmt.Sprint(value)
-	}
-	return texts
 }
 
 func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {

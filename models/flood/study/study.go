@@ -100,8 +100,9 @@ type Scenario struct {
 	Against     int      // the index of the scenario that it is compared with, which comes before it
 	Differences []string // from that one, such as SeaChange
 
-	levees    *walls.Layout // nil without any
-	doorsteps []doorstep    // beside those, for each building
+	valueFactors []float64     // nil if all are 1
+	levees       *walls.Layout // nil without any
+	doorsteps    []doorstep    // beside those, for each building
 }
 
 // loader holds what the steps of loading share.
@@ -243,7 +244,7 @@ func (l *loader) fitsLimits() error {
 	for _, b := range l.baseline.Portfolio.Buildings {
 		cents += b.Structure + b.Contents
 	}
-	if l.Mode == sim.Full {
+	if cents *= l.file.mostValueFactor(); l.Mode == sim.Full {
 		cents *= usualMostWeight
 	}
 	for size := l.usualShard(); l.file.YearsPerShard == 0 && size > l.YearsPerShard; size-- {

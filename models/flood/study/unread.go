@@ -42,7 +42,9 @@ func (l *loader) noteUnread(t *table.Table) {
 	plain := func(name string) string { return notInAName.ReplaceAllString(strings.ToLower(name), "") }
 	named := slices.Collect(maps.Values(l.file.Buildings.Columns))
 	for _, f := range l.file.Scenarios {
-		named = slices.AppendSeq(named, maps.Keys(f.RaiseWhere))
+		for _, where := range []choice{f.RaiseWhere, f.ValueWhere, f.RemoveWhere} {
+			named = slices.AppendSeq(named, maps.Keys(where))
+		}
 	}
 	for _, column := range t.Columns() {
 		if slices.ContainsFunc(named, func(name string) bool { return plain(name) == plain(column) }) {
