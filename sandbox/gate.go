@@ -28,11 +28,23 @@ func (g *Gate) Open() { g.set(false) }
 func (g *Gate) IsClosed() bool { return g != nil && g.closed.Load() }
 
 // Wait returns once the gate is open, or with the error of ctx.
-func (g *Gate) Wait(ctx context.Context) error {
+func (g *Gate) Wait(ctx context.Context) error { return g.waitOrLeave(ctx, nil) }
+
+// awaitStart holds a run back at its gate. One that is told to leave there has nothing new to save.
+func (opts RunOptions) awaitStart(ctx context.Context) error {
+	if opts.Checkpoints == nil {
+		return opts.Gate.Wait(ctx)
+	}
+	return opts.Gate.waitOrLeave(ctx, opts.Leave)
+}
+
+func (g *Gate) waitOrLeave(ctx context.Context, leave <-chan struct{}) error {
 	for g.IsClosed() {
 		if closed, changed := g.watch(); closed {
 			select {
 			case <-changed:
+			case <-leave:
+				return ErrLeft
 			case <-ctx.Done():
 				return ctx.Err()
 			}
