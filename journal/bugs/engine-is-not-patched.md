@@ -4,7 +4,7 @@ Open, and narrowed: wasmtime is now never a kernel's only guard.
 
 **Found by** the project's own earlier work.
 
-**No patch could be had.** On 10 January 2027 the Go module of version 48 had only 48.0.0, and no module of version 49 or 50 could be fetched. Debian 12 and conda-forge had no wasmtime. Its own releases could not be reached. So nothing is pinned. All the flaws below are patched by 48.0.12.
+**No patch could be had.** On 10 January 2027 the Go module of version 48 had only 48.0.0, and no module of version 49 or 50 could be fetched. Debian 12 and conda-forge had no package with wasmtime in its name. A second look later that day found the same, by `go list -m -versions`, `apt-cache search` and `micromamba search`. Its own releases could not be reached. So nothing is pinned. All the flaws below are patched by 48.0.12.
 
 **What a kernel can reach.** RustSec's list of 1 January 2027 has 46 advisories against 48.0.0. We read them against what admission lets through and what the sandbox calls, and wrote no exploit. The list gives only titles, and we also read the CVE records of 0379, 0634 and 0637. Numbers are those after RUSTSEC-2026.
 
