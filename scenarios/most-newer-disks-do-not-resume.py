@@ -1,9 +1,10 @@
 """All coordinators' hosts go back to earlier copies, and run until a receipt halts the pool. Two of the three newer hosts are put back, and all are restarted together.
-After `recover`, the pool should resume with its sealed job. With --control, all three are put back."""
+The third's tally shows that the pool has run meanwhile, and it did end a token. After the steps that `recover` asks for, the pool should
+have its sealed job, and that token must not work. With --control, all three are put back, and go on as they are."""
 import shutil
 import time
 
-from harness.accounts import analyst
+from harness.accounts import Account, analyst, operator
 from harness.jobs import integer_job
 from harness.machines import volunteers
 from harness.nodes import THREE, data, etc, go_on_from_copies, new_pool, start_apart
@@ -23,6 +24,7 @@ def put_back(name: str, label: str) -> None:
 
 
 new_pool(apart=True)
+leaver = Account("leaver").create()
 volunteers(3)
 analyst.must("submit", integer_job("first"), "--wait")
 stop(*THREE)
@@ -39,6 +41,7 @@ for name in THREE:
 start_apart(*THREE)
 go_on_from_copies()
 need(all_up(3), "the copies did not resume")
+operator.insist("account", "revoke", "leaver")
 need("halted" in str(analyst.call("status", sealed).get("error")), "the receipt did not halt the pool")
 for name in THREE:
     stop(name)
@@ -56,6 +59,15 @@ if not CONTROL and not until(20, lambda: analyst.call("status", sealed).get("sta
     stop(*THREE)
     shutil.rmtree(data("c3"))
     start_apart(*THREE)
-    go_on_from_copies()
+    host = "--config", etc("c1"), "--data", data("c1")
+    if "restore the pool" in operator.call("recover", *host, "--lost", "c3").get("error", ""):
+        stop(*THREE)
+        operator.restore(*[data(name).rename(WORK / f"{name}.aside") for name in THREE[:2]], *host)
+        start_apart(*THREE)
+        operator.insist("recover", *host)
+        need(all_up(3), "the restore does not serve")
+        analyst.reissue()
 resumed = until(30, lambda: analyst.call("status", sealed).get("state") == "sealed")
+if not CONTROL and leaver.request("GET", "/jobs")[0] == 200:
+    verdict(False, "the token that was revoked meanwhile works again")
 verdict(bool(resumed), "the pool resumed with the job" if resumed else f"two of the three newer disks are back, and the pool does not resume, even with c3 emptied: {analyst.call('status', sealed).get('error')!r}")

@@ -234,26 +234,28 @@ func (s Survey) Check() error {
 	}
 	const newest = "Start them on their newest data folders, or restore the pool from the newest that you have"
 	giveUp := "To give up whatever they hold, add --lost " + strings.Join(slices.Concat(s.lost, words), ",")
+	ahead := slices.IndexFunc(s.Findings, s.showsVotersOld)
 	switch found := strings.Join(obstacles, "; "); {
 	case s.Staged && found != "":
 		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
 	case !s.Staged && !areMost(voters):
 		return fmt.Errorf("too few coordinators have sound data folders to go on: %s. %s", s.unsound(), newest)
-	case !s.Staged && s.areAllOld(voters):
-		return fmt.Errorf("the other data folders are no newer than one that is known to be old: %s. %s", s.unsound(), newest)
+	case !s.Staged && ahead >= 0:
+		f := s.Findings[ahead]
+		return fmt.Errorf("the other data folders lack writes that %s has had, which may have ended a token. It %s. %s", f.Host, f.Holds, newest)
 	case found != "":
 		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
 	}
 	return nil
 }
 
-// areAllOld reports that none of the voters has more than a copy that is known to be old. Then they lack its later writes too,
-// though their own tallies may not show that, since those can have gone back with them.
-func (s Survey) areAllOld(voters []Finding) bool {
-	return slices.ContainsFunc(s.Findings, func(old Finding) bool {
-		hasMore := func(f Finding) bool { return f.answer.Applied > old.answer.Applied }
-		return old.answer.WentBack && old.answer.Group == s.Group && !slices.ContainsFunc(voters, hasMore)
-	})
+// showsVotersOld reports that the coordinator's log has reached further than that of any which would go on. Their own tallies
+// may not show that, since those can have gone back with them. No word gives such writes up, for they may have taken rights away.
+func (s Survey) showsVotersOld(f Finding) bool {
+	holdsAll := func(voter Finding) bool {
+		return !f.answer.Has.Passes(voter.answer.Has) && !f.answer.Had.Passes(voter.answer.Has)
+	}
+	return !slices.ContainsFunc(s.Voters(), holdsAll)
 }
 
 // unsound says what the coordinators hold that cannot go on.

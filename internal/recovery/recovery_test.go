@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // A world has the answer of each address that gives one.
@@ -100,9 +101,13 @@ func TestTheSurveyHasTheLatestEpochOfAnyNodeThatIsNotGivenUp(t *testing.T) {
 	}
 }
 
+func reach(term, index uint64) replica.Reach {
+	return replica.Reach{Group: 7, End: wal.Position{Term: term, Index: index}}
+}
+
 func movedPool() world {
 	members := map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1"}
-	copied := Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Applied: 12, Members: members, Voters: members}}
+	copied := Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Has: reach(2, 12), Had: reach(2, 12), Members: members, Voters: members}}
 	return world{"a:1": copied, "b:1": copied, "c:1": copied}
 }
 
@@ -115,12 +120,15 @@ func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
 		lost   string
 		voters int
 	}{
-		"silent":                    {func(w world) { delete(w, "b:1") }, "c2", 2},
-		"empty":                     {func(w world) { w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank}} }, "c2", 2},
-		"damaged":                   {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
-		"a learner":                 {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
-		"other data":                {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
-		"gone back":                 {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack, h.Applied = true, 11 }) }, "c1", 2},
+		"silent":     {func(w world) { delete(w, "b:1") }, "c2", 2},
+		"empty":      {func(w world) { w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank}} }, "c2", 2},
+		"damaged":    {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
+		"a learner":  {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
+		"other data": {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
+		"gone back":  {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack, h.Has = true, reach(2, 11) }) }, "c1", 2},
+		"an outvoted tail": {func(w world) {
+			w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank, Had: reach(1, 20)}}
+		}, "c2", 2},
 		"a later host that is down": {func(w world) { w.change("c:1", formerly("c4", "d:1")) }, "c4", 3},
 		"a later host that is up": {func(w world) {
 			w.change("c:1", formerly("c4", "d:1"))
@@ -161,14 +169,21 @@ func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
 }
 
 func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
-	for name, entriesOfOld := range map[string]map[string]uint64{
-		"most are old":              {"a:1": 11, "c:1": 11},
-		"the others are as old":     {"a:1": 12},
-		"the others are even older": {"c:1": 13},
+	wentBack := func(to uint64) func(*Holding) {
+		return func(h *Holding) { h.WentBack, h.Has, h.Had = true, reach(2, to), reach(2, 14) }
+	}
+	for name, changes := range map[string]map[string]func(*Holding){
+		"most are old":                  {"a:1": wentBack(11), "c:1": wentBack(11)},
+		"the others are as old":         {"a:1": wentBack(12)},
+		"the others are even older":     {"c:1": wentBack(13)},
+		"the others are a little newer": {"a:1": wentBack(11)},
+		"an empty disk has had more":    {"c:1": func(h *Holding) { h.Holding = replica.Holding{Standing: replica.Blank, Had: reach(2, 13)} }},
+		"a damaged disk has had more":   {"c:1": func(h *Holding) { h.Standing, h.Has, h.Had = replica.Unfit, replica.Reach{}, reach(3, 9) }},
+		"a learner has more":            {"c:1": func(h *Holding) { h.Votes, h.Has, h.Had = false, reach(2, 13), replica.Reach{} }},
 	} {
 		w := movedPool()
-		for address, entries := range entriesOfOld {
-			w.change(address, func(h *Holding) { h.WentBack, h.Applied = true, entries })
+		for address, change := range changes {
+			w.change(address, change)
 		}
 		for _, lost := range [][]string{nil, {"c1", "c3"}} {
 			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "restore the pool") || strings.Contains(err.Error(), "--lost") {

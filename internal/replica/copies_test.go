@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -94,6 +95,12 @@ func TestACopyStillKnowsAfterARestartThatItsFolderHasGoneBack(t *testing.T) {
 	for start := range 3 {
 		if g.start(m); !m.host().Holding().WentBack {
 			t.Errorf("at start %d it passes for a copy of the newest disk", start)
+		}
+		if h := m.host().Holding(); !h.Had.Passes(h.Has) {
+			t.Errorf("at start %d its log ends at %v, and its tally at %v", start, h.Has, h.Had)
+		}
+		if start == 1 { // as release 0.7.0 leaves it
+			must(t, m.cfg.Tally.(*os.File).Truncate(97))
 		}
 		g.stop(m)
 	}

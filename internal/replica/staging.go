@@ -22,6 +22,8 @@ type Holding struct {
 	Votes bool
 	// WentBack says that its files are copies, and that its tally shows later writes than they have.
 	WentBack bool
+	// Has is where its log ends, and Had where its tally says that it did.
+	Has, Had Reach
 	// Applied is the last entry that its machine holds.
 	Applied uint64
 	// Epoch is the latest that its machine or its note knows of.
@@ -42,7 +44,9 @@ func (h Holding) WaitsForOperator() bool { return h.Staged || h.Standing == Copi
 func (n *Node) Holding() Holding {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	_, end := n.log.Span()
 	return Holding{
+		Has: Reach{n.state.Group, end}, Had: n.talliedReach(),
 		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
 		Votes: n.newest.seatOf(n.state.ID).votes(n.state.ID), WentBack: n.wentBack && n.standing() == Copied,
 		Epoch: max(n.note.Epoch, n.cfg.Timeline().Epoch), Voters: n.voters(),

@@ -8,13 +8,20 @@ This bug is fixed.
 
 **Cause.** [Copies keep their epoch and their rights](../no-guess-of-history.md), and leave it to a witness to halt the pool. Unlike in [a whole host's rollback](rollback-undoes-revocation.md), the coordinator here knew of the loss.
 
-**Fix.** A copy that is behind its tally no longer counts towards the majority that goes on. A minority of those rejoins. With a majority of them `recover` refuses, whatever `--lost` says, and asks for a restore, which ends every right. It also refuses if no other copy holds more than the old one: a tester got the token back with one such copy beside two whole hosts of the same age.
+**Fix.** A copy that is behind its tally no longer counts towards the majority that goes on. A minority of those rejoins. With a majority of them `recover` refuses, whatever `--lost` says, and asks for a restore, which ends every right.
+
+**What failed.** A tester got the token back with one such copy beside two whole hosts of the same age, so `recover` next required a copy that held more than the old one. On real processes, hosts that were one account newer passed that. The old copy did not even count as known to be old, once a peer had found it so. An empty or damaged disk never did.
+
+**The cause of that** was that a tally said only that its log had gone further, and not how far. It now has the log's last entry. One of the copies that go on must reach that, as an election ranks logs, for every coordinator that answers, whatever its disk holds now. A tally of release 0.7.0 has no such entry, so a copy that is behind one needs a restore.
+
+If the coordinator that knows is silent too, and named in `--lost`, nothing shows the loss. That is [the limit](rollback-undoes-revocation.md).
 
 | Option | Why not |
 |---|---|
+| Note the last entry that is known to be committed | A follower learns that later, so it would miss a revocation that was the last write. |
 | End the rights whenever later writes are given up | The operator's word must be stored until a leader has logged that. It would be a second kind of restore. |
 | Halt the pool whenever later writes are given up | It must be stored too, and `pool new-epoch` ends only the tokens that a surviving list lacks. |
 
-**Cost.** Newer disks can be behind their tallies too, if earlier copies of the whole hosts have run in their place. Putting back only those disks now takes a restore. That was first held against this fix, wrongly: the pool that ran meanwhile may have ended a token as well.
+**Cost.** Newer disks can be behind their tallies too, if earlier copies of the whole hosts have run in their place. Putting back only those disks now takes a restore. That was first held against this fix, wrongly: the pool that ran meanwhile may have ended a token as well. The same holds for two newer hosts beside the emptied third, and for a lost disk whose last entry no other coordinator got.
 
-**Test.** `scenarios/old-copies-bring-back-a-token.py` and `TestNoWordLetsCopiesGoOnThatAreKnownToBeOld`. Two scenarios that need a pool on old copies now put the tallies back too, and `scenarios/newer-disks-alone-need-a-restore.py` pays the cost above.
+**Test.** `scenarios/old-copies-bring-back-a-token.py`, `scenarios/slightly-newer-hosts-bring-back-a-token.py` and `TestNoWordLetsCopiesGoOnThatAreKnownToBeOld`. Two scenarios that need a pool on old copies now put the tallies back too, and `scenarios/newer-disks-alone-need-a-restore.py` pays the cost above. So does `scenarios/most-newer-disks-do-not-resume.py`, which used to require that its copies go on. It now revokes a token in the pool that runs meanwhile, and requires that this stays ended.
