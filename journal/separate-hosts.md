@@ -43,4 +43,4 @@ Blocks shrank only while votes took under half of the leader's time, and a real 
 **The pool's own count was wrong.** It said that 37% of the slots were busy, since it counted one slot for each lease. A large block now counts as all the slots that it fills. `doctor` goes by another count, which was right.
 
 **The end is slow, but not stuck.** Two minutes after the third run's analysts had stopped, 38 of its 105 jobs still ran. There were 23 after another 50 s, and 10 after 50 s more, when it was last seen. Those lacked only 384 shards in all, which is three of the largest blocks.
-Meanwhile the batches that waited to be folded fell from 4.4 GB to 1.0 GB. So both long leases and the keepers' backlog delay a seal, and with it an analyst's next job. The runs in that tail were mostly checks of earlier seals. No run was watched until every job had sealed.
+Meanwhile the batches that waited to be folded fell from 4.4 GB to 1.0 GB. So both long leases and the keepers' backlog delay a seal, and with it an analyst's next job. The runs in that tail were mostly checks of earlier seals. No run was watched until every job had sealed. A later one left three jobs unsealed, [probably for fault searches](surge-in-the-simulator.md#searches-held-seals-for-minutes).

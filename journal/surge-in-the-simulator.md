@@ -106,6 +106,25 @@ The small model had hidden that: it has a fiftieth of the liars, and each of the
 
 To slow the probes alone would let searches queue without end, and each holds up a seal. So a probe then also costs the funds as much as makes them run out at that rate. Such a leader's searches are smaller, and liars are exposed later.
 
+## Searches held seals for minutes
+
+After a surge on real hosts, 3 of 105 jobs had every shard accepted, and no seal five minutes later. Nothing of that run said why. So we had each such job print its state every ten seconds, in the simulator with eight times the flaky and buggy machines, and in a real pool of 10,000 stand-ins.
+Every long wait was for a fault search. Our guess had been the cap on probes, but no job waited over 40 s for those. The real pool showed no wait for folds or chores, though it was far smaller than the one on hosts.
+
+A search's deadlines allow three times as long as one slow slot needs for its block. For 128 shards of 2 s that is 12 to 25 minutes for each step.
+The liar runs its whole block again to narrow the lie, which took 80 s and more. If it is away, a thousand others each get the whole block, and the seal waits for nine tenths of them. A new leader begins all searches again, and did so before it had met the liars.
+
+| Option | Why, or why not |
+|---|---|
+| Deadlines that count a machine's slots | The slowest tenth of a sample still takes seven minutes. |
+| Ask only the job's voters | That is a sixth of a huge fleet, but a whole block takes each as long. |
+| Three votes on every block, as for a stopped job | It would add up to half to the job's runs, at its very end. |
+| **Wait only as long as a block may stay open** | Built. That is 32 shard times from the last acceptance, and three times as long for machines that have repeated the lie. |
+
+A new leader also waits up to 15 s for a liar whose block it could narrow. With `tidelab sim surge --rush 2m` and those liars, the longest wait fell from over 450 s to under 70 s on seed 1, and from over 220 s to under 70 s on seed 2.
+
+The cost is that a search which begins in a job's last minute can end unfinished, if its block is large. A bug that shows only then is missed, as it is by one search in seven anyway. Blocks of a few shards have all the time that they had.
+
 ## What is left
 
 - A rush of two minutes leaves the fleet 84% busy while it lasts. Blocks that were cut for a small fleet are confirmed by a large one.

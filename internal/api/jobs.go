@@ -129,7 +129,7 @@ func (s *server) viewJob(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, 
 	job := viewRecord(l, groups, j, reader)
 	switch job.State {
 	case client.Running:
-		job.Waiting = cmp.Or(s.node.Health().Hindrances[d.AsksForRoom(j.ID())], s.lostFiles(l, j), lostKeptFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j))
+		job.Waiting = cmp.Or(s.node.Health().Hindrances[d.AsksForRoom(j.ID())], s.lostFiles(l, j), lostKeptFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j), d.Finishing(j.ID()))
 		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
 			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
 		}

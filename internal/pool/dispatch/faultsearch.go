@@ -23,6 +23,7 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
+	begunAt  float64
 	// mayBePassing says that it is for a slip, which its worker has yet to repeat. isResumed says that it may have been begun before.
 	mayBePassing, isResumed bool
 
@@ -69,6 +70,11 @@ const (
 	longestSaving = 24 * 3600
 	// While the leader is short, they also get only probedShare of its planned votes. A small share of a huge fleet's time is more probes than it can count.
 	probedShare = 1.0 / 8
+	// Once its job has all its votes, a search goes on for only as long as a block may stay open. Its own deadlines go by its block,
+	// and are half an hour for a large one. Those who have repeated the lie by then are awaited for suspectsPatience times as long.
+	suspectsPatience = 3
+	// A new leader has met even a huge fleet within rollCallSeconds.
+	rollCallSeconds = 15
 )
 
 func (d *Dispatcher) fundSearches(seconds float64) {
@@ -130,14 +136,17 @@ func (d *Dispatcher) searchFor(w *work, c ledger.Catch) (s *faultSearch, isNew b
 }
 
 func (d *Dispatcher) beginSearch(s *faultSearch) {
-	if !d.started {
+	// A new leader meets its agents in turn. Without the liar, a thousand others would each run the whole block.
+	liar := d.agent(s.catch.Worker.ID())
+	mayMeetLiar := (liar == nil || !liar.Connected()) && s.span.Level > 0 && d.now < d.ledSince+rollCallSeconds
+	if !d.started || mayMeetLiar {
 		return
 	}
 	if !d.hasSavings && s.catch.Verdict.Time != 0 { // a new leader gets what one leader would have saved since the first worker joined
 		d.hasSavings = true
 		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Worker(1).Joined())-(d.now-d.ledSince), 0))
 	}
-	s.begun = true
+	s.begun, s.begunAt = true, d.now
 	if s.mayBePassing {
 		d.repeatSlip(s)
 	} else {
@@ -329,6 +338,10 @@ func (d *Dispatcher) advanceSearches(w *work) {
 		switch {
 		case !s.begun:
 			d.beginSearch(s)
+		case d.overtime(s) > 1:
+			if s.unasked = 0; s.parts != nil {
+				d.stopNarrowing(s)
+			}
 		case s.parts != nil && (len(s.awaited) == 0 || d.now > s.deadline):
 			d.widen(s)
 		default:
@@ -343,8 +356,21 @@ func (s *faultSearch) isBusy() bool {
 	return !s.begun || s.parts != nil || s.unasked+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
 }
 
+// overtime returns how long a job that has all its votes has waited for a search, as a multiple of its longest wait for a block.
+func (d *Dispatcher) overtime(s *faultSearch) float64 {
+	w := s.work
+	if !s.begun || w.job.Unsettled() > 0 || w.votedAt == never {
+		return 0
+	}
+	return (d.now - max(s.begunAt, w.votedAt)) / w.outlook.longest
+}
+
 func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
-	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0)
+	patience := 1.0
+	if s.repeated && len(s.suspects)+len(s.awaited) > 0 {
+		patience = suspectsPatience
+	}
+	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0) && d.overtime(s) <= patience
 }
 
 // Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.

@@ -115,6 +115,20 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	return w.waitsFor
 }
 
+// Finishing says in words why a job has had no result for some seconds, though every shard has been accepted. It is getting on all the same.
+func (d *Dispatcher) Finishing(job uint64) string {
+	const usualSeconds = 3
+	switch w := d.workByID[job]; {
+	case w == nil || d.now < w.votedAt+usualSeconds:
+		return ""
+	case w.job.Unsettled() > 0:
+		return fmt.Sprintf("%d of its shards need more votes, since some that they had no longer suffice", w.job.Unsettled())
+	case d.Searching(job):
+		return "a machine gave a wrong answer, and the pool is searching for others with the same fault"
+	}
+	return "its values are being added up"
+}
+
 // AsksForRoom returns the job that must get its room before one can go on. That is the job itself, unless it waits in line behind one that has none.
 func (d *Dispatcher) AsksForRoom(job uint64) uint64 {
 	if line := d.queue.lineOf(job); line != nil && line.first != nil && line.first.confinedTo == 0 && d.workByID[job] == nil {
