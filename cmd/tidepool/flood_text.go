@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -15,7 +16,11 @@ import (
 
 // writeLosses writes a study's losses, with a column for each scenario.
 func writeLosses(w io.Writer, results *flood.Results) {
-	fmt.Fprintf(w, "%s: %s years\n\n", cli.Line(results.Name), count(results.Years))
+	caveat := ""
+	if !report.IsCalibrated(results.Calibration) {
+		caveat = ", not calibrated"
+	}
+	fmt.Fprintf(w, "%s: %s years%s\n\n", cli.Line(results.Name), count(results.Years), caveat)
 	money := report.Money(results.Currency)
 	for scenarios := range slices.Chunk(results.Scenarios, scenariosInATable) {
 		writeLossTable(w, results, scenarios)
@@ -42,13 +47,28 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		if d.Errors != nil { // which an earlier method's results do not give
 			fmt.Fprint(w, cli.Line("; its measured errors add up to "+money.Errors(d.Errors)))
 		}
-		if mixed := report.Mixed(d); mixed != "" {
+		if s.Harm != nil {
+			fmt.Fprint(w, "\n  ", cli.Line(money.Harm(s.Harm)))
+		}
+		if mixed := report.Mixed(s); mixed != "" {
 			fmt.Fprint(w, "\n  ", cli.Line(mixed))
 		}
 		fmt.Fprintln(w)
 	}
 	if len(results.Scenarios) > 1 || results.Scenarios[0].Maps != nil {
 		fmt.Fprintln(w)
+	}
+	writeAppraisals(w, results)
+}
+
+func writeAppraisals(w io.Writer, results *flood.Results) {
+	appraised := report.Appraised(results)
+	for _, s := range appraised {
+		fmt.Fprintln(w, cli.Line(s.Name+": "+report.Verdict(s.Appraisal)+"."))
+		fmt.Fprintln(w, " ", cli.Line(strings.Join(report.Money(results.Currency).Appraisal(s), " ")))
+	}
+	if len(appraised) > 0 {
+		fmt.Fprintf(w, "%s\n\n", report.DescribeEconomics(results.Economics))
 	}
 }
 

@@ -41,6 +41,8 @@ type Results struct {
 	Cells       *Cells       `json:"cells,omitempty"`
 	// Precision is nil unless the study asked for one.
 	Precision *Precision `json:"precision,omitempty"`
+	// Economics is what any scenario's Appraisal rests on.
+	Economics *study.Economics `json:"economics,omitempty"`
 	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
@@ -65,6 +67,8 @@ type Scenario struct {
 	StandardDeviation  float64      `json:"standard_deviation"`
 	Losses             []PeriodLoss `json:"losses"`
 	Difference         *Difference  `json:"difference,omitempty"`
+	Appraisal          *Appraisal   `json:"appraisal,omitempty"`
+	Harm               *Harm        `json:"harm,omitempty"`
 	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
@@ -227,6 +231,8 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	if len(plan.Records) > 0 {
 		r.addRanges(plan)
 	}
+	r.addAppraisals()
+	r.addHarms()
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
 }

@@ -24,6 +24,8 @@ type buildingLoss struct {
 	// Change is nil if it rests on a levee whose benefit the study cannot tell.
 	Change  *float64 `json:"change_from_baseline"`
 	LeftOut bool     `json:"left_out"`
+	// WorseOff is nil unless the scenario has a [flood.Harm].
+	WorseOff *bool `json:"worse_off"`
 }
 
 func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
@@ -37,7 +39,11 @@ func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLos
 	if holdsAgainstBaseline(results, scenario) {
 		change = new(toCents(loss - results.Scenarios[0].BuildingLoss[i]))
 	}
-	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value * scenario.Inputs.ValueFactor(i)), toCents(loss), scenario.BuildingChance[i], change, leftOut}
+	var worseOff *bool
+	if scenario.Harm != nil {
+		worseOff = new(scenario.Harm.Changes[i] > 0)
+	}
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value * scenario.Inputs.ValueFactor(i)), toCents(loss), scenario.BuildingChance[i], change, leftOut, worseOff}
 }
 
 // holdsAgainstBaseline reports whether every comparison from a scenario back to the baseline has given a difference.
@@ -51,18 +57,21 @@ func holdsAgainstBaseline(results *flood.Results, scenario *flood.Scenario) bool
 
 func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
 	unit := results.Study.Length.Name
-	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline", "left_out"}}
+	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline", "left_out", "worse_off"}}
 	for i, b := range results.Study.Buildings {
 		loss := lossOf(results, scenario, i)
 		row := []string{client.TextCell(loss.ID), client.TextCell(loss.Occupancy)}
 		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance} {
 			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
 		}
-		change := ""
+		change, worseOff := "", ""
+		if loss.WorseOff != nil {
+			worseOff = strconv.FormatBool(*loss.WorseOff)
+		}
 		if loss.Change != nil {
 			change = strconv.FormatFloat(*loss.Change, 'f', -1, 64)
 		}
-		rows = append(rows, append(row, change, strconv.FormatBool(loss.LeftOut)))
+		rows = append(rows, append(row, change, strconv.FormatBool(loss.LeftOut), worseOff))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

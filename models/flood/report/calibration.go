@@ -12,6 +12,13 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
+// IsCalibrated reports whether the model has water at any observed level.
+func IsCalibrated(c *flood.Calibration) bool {
+	return c != nil && slices.ContainsFunc(c.Floods, func(fit flood.Fit) bool {
+		return slices.ContainsFunc(fit.Readings, func(r flood.Reading) bool { return r.Depth != 0 })
+	})
+}
+
 // describeCalibration says how well the study fits facts from outside its terrain, or that it was compared with none.
 func describeCalibration(c *flood.Calibration) Fact {
 	c = cmp.Or(c, &flood.Calibration{})
@@ -39,7 +46,7 @@ func describeObserved(c *flood.Calibration) string {
 			}
 		}
 	}
-	if dry == points {
+	if !IsCalibrated(c) {
 		return "This study is not calibrated: the model leaves every observed point dry. Add levels from the channel, or from deep water."
 	}
 	var sources []string

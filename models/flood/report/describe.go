@@ -59,7 +59,7 @@ func Describe(s *study.Study) []Fact {
 			facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
 		}
 	}
-	return facts
+	return append(facts, describeCosts(s)...)
 }
 
 func describeMaps(s *study.Study) (facts []Fact) {

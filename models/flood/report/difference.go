@@ -23,9 +23,10 @@ func (p page) verdict(d *flood.Difference) string {
 	return "No clear difference"
 }
 
-// Mixed says that a difference is of several kinds of change at once, or nothing if it is of one.
-func Mixed(d *flood.Difference) string {
-	if len(d.DiffersIn) < 2 {
+// Mixed says that a difference is of several kinds of change at once, or nothing if it is of one or is between rivals.
+func Mixed(s flood.Scenario) string {
+	d := s.Difference
+	if len(d.DiffersIn) < 2 || s.Appraisal != nil && s.Appraisal.Rival != "" {
 		return ""
 	}
 	return fmt.Sprintf("It differs from %s in %s at once, so this is the worth of none of them alone. For that, set its key against to a scenario that differs in only one.",

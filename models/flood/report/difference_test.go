@@ -39,7 +39,7 @@ func TestTheHeadlineSaysWhatIsNotPriced(t *testing.T) {
 			t.Errorf("it lacks %q", want)
 		}
 	}
-	if table := file("scenarios/higher/buildings.csv"); strings.Count(table, "true") != 1 || !strings.HasSuffix(table, ",300000,0,0,0,true\n") {
+	if table := file("scenarios/higher/buildings.csv"); strings.Count(table, "true") != 1 || !strings.HasSuffix(table, ",300000,0,0,0,true,\n") {
 		t.Error(table)
 	}
 }

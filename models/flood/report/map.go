@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 const (
@@ -52,7 +53,10 @@ type maps struct {
 	ScalePercent  float64 // of the width
 	ScaleLabel    string
 	Scenarios     []scenarioMap
+	Harms         []harmMap
 	Changed       bool // whether any has levees or other earthworks
+
+	west, north, perLength float64
 }
 
 type scenarioMap struct {
@@ -80,7 +84,7 @@ func newMaps(results *flood.Results, before []float64) maps {
 	perLength := perCell / frame.CellSize
 	bar := roundBelow(0.2 * float64(frame.Columns) * frame.CellSize)
 	m := maps{
-		Width: perCell * float64(frame.Columns), Height: perCell * float64(frame.Rows), Zones: zones,
+		Width: perCell * float64(frame.Columns), Height: perCell * float64(frame.Rows), Zones: zones, west: frame.West, north: frame.North(), perLength: perLength,
 		Terrain: shadeTerrain(frame, results.Study.Scenarios[0].Site.River.Terrain.Bed),
 	}
 	if scale := results.Study.MapScale; scale > 0 {
@@ -96,7 +100,7 @@ func newMaps(results *flood.Results, before []float64) maps {
 		m.Changed = m.Changed || !slices.Equal(before, after.Bed) || len(after.Weirs) > 0
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
-			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}
+			d := m.dotAt(b, 1.8+float64(32*math.Sqrt(loss/largest)), "")
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))
 			}
@@ -104,8 +108,13 @@ func newMaps(results *flood.Results, before []float64) maps {
 		}
 		m.Scenarios = append(m.Scenarios, drawn)
 	}
-	m.pinCostliest(&m.Scenarios[0])
+	m.Scenarios[0].Pins = m.pinFirst(m.Scenarios[0].Buildings)
+	m.addHarms(results, before)
 	return m
+}
+
+func (m *maps) dotAt(b study.Building, radius float64, title string) dot {
+	return dot{tenths((b.X - m.west) * m.perLength), tenths((m.north - b.Y) * m.perLength), tenths(radius), title}
 }
 
 func tenths(v float64) float64 { return math.Round(10*v) / 10 }
@@ -113,10 +122,10 @@ func tenths(v float64) float64 { return math.Round(10*v) / 10 }
 // WidestPixels keeps a tall map within one screen or page.
 func (m maps) WidestPixels() int { return int(max(tallestPixels*m.Width/m.Height, 200)) }
 
-// pinCostliest numbers the buildings of the report's list. They often stand side by side, so each number
+// pinFirst numbers the buildings of one of the report's lists. They often stand side by side, so each number
 // takes the nearest free point of a lattice, off the buildings if the map has room.
-func (m *maps) pinCostliest(s *scenarioMap) {
-	costliest := slices.DeleteFunc(slices.Clone(s.Buildings[:min(len(s.Buildings), listedBuildings)]), func(d dot) bool { return d.Title == "" })
+func (m *maps) pinFirst(buildings []dot) (pins []pin) {
+	costliest := slices.DeleteFunc(slices.Clone(buildings[:min(len(buildings), listedBuildings)]), func(d dot) bool { return d.Title == "" })
 	squared := func(a, b dot) float64 { return float64((a.X-b.X)*(a.X-b.X)) + float64((a.Y-b.Y)*(a.Y-b.Y)) }
 	var free []dot
 	for y := min(pinSpacing, m.Height) / 2; y <= max(m.Height-pinSpacing/2, m.Height/2); y += pinSpacing {
@@ -133,8 +142,9 @@ func (m *maps) pinCostliest(s *scenarioMap) {
 		}
 		at := slices.MinFunc(free, func(a, b dot) int { return cmp.Compare(cost(a), cost(b)) })
 		free = slices.DeleteFunc(free, func(d dot) bool { return d == at })
-		s.Pins = append(s.Pins, pin{i + 1, tenths(100 * at.X / m.Width), tenths(100 * at.Y / m.Height), tenths(100 * building.X / m.Width), tenths(100 * building.Y / m.Height)})
+		pins = append(pins, pin{i + 1, tenths(100 * at.X / m.Width), tenths(100 * at.Y / m.Height), tenths(100 * building.X / m.Width), tenths(100 * building.Y / m.Height)})
 	}
+	return pins
 }
 
 // byLoss returns the indexes of the largest losses, largest first, and in file order on a tie.

@@ -59,6 +59,24 @@ func shadeTerrain(f grid.Frame, bed []float64) template.URL {
 	})
 }
 
+func isChanged(after *hydro.Terrain, before []float64, cell int) bool {
+	return after.Bed != nil && after.Bed[cell] != before[cell] || len(after.WeirsAmong(2*cell, 2*cell+2)) > 0
+}
+
+// paintWorks shows a scenario's changed ground, and the water of its common floods as a landmark.
+func paintWorks(results *flood.Results, index int, before []float64) template.URL {
+	after, chances := &results.Study.Scenarios[index].Site.River.Terrain, results.WetChances(index)
+	return picture(results.Study.Frame, color.Palette{changedGround, zones[len(zones)-1].colour}, func(cell int) int {
+		switch {
+		case isChanged(after, before, cell):
+			return 1
+		case chances.At(cell) >= zones[0].from:
+			return 2
+		}
+		return 0
+	})
+}
+
 func paintWater(results *flood.Results, index int, before []float64) template.URL {
 	colours := color.Palette{changedGround}
 	for _, z := range zones {
@@ -66,7 +84,7 @@ func paintWater(results *flood.Results, index int, before []float64) template.UR
 	}
 	after, chances := &results.Study.Scenarios[index].Site.River.Terrain, results.WetChances(index)
 	return picture(results.Study.Frame, colours, func(cell int) int {
-		if after.Bed != nil && after.Bed[cell] != before[cell] || len(after.WeirsAmong(2*cell, 2*cell+2)) > 0 {
+		if isChanged(after, before, cell) {
 			return 1
 		}
 		for i, z := range zones {

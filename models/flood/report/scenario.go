@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // WriteScenarioPage writes a report that tells of one scenario alone, to go with that
 // scenario's job: whoever is shown the job must not learn of the others.
 func WriteScenarioPage(w io.Writer, results *flood.Results, index int) error {
 	alone, s, scenario := *results, *results.Study, results.Scenarios[index]
-	scenario.Difference, scenario.Jobs = nil, slices.Clone(scenario.Jobs)
+	scenario.Difference, scenario.Appraisal, scenario.Harm, scenario.Jobs = nil, nil, nil, slices.Clone(scenario.Jobs)
 	alone.Precision = nil // which names the other scenarios
 	// Floods that scenarios share bear the name of the first.
 	ownLabel := func(label string) string {
@@ -28,6 +29,7 @@ func WriteScenarioPage(w io.Writer, results *flood.Results, index int) error {
 			job.DepthsFrom[j] = ownLabel(label)
 		}
 	}
-	s.Scenarios, alone.Study, alone.Scenarios = s.Scenarios[index:index+1], &s, []flood.Scenario{scenario}
+	s.Scenarios, alone.Study, alone.Scenarios = []study.Scenario{s.Scenarios[index]}, &s, []flood.Scenario{scenario}
+	s.Scenarios[0].Cost = nil // which is no part of the job
 	return writePage(w, &alone, baselineBed(results))
 }

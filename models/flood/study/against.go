@@ -18,6 +18,16 @@ const (
 	FlowsChange     = "the flows"
 )
 
+// changes returns only the keys that change a loss.
+func (f scenarioFile) changes() scenarioFile {
+	f.Name, f.Against, f.Cost, f.AnnualCost = "", "", nil, nil
+	return f
+}
+
+func (f *File) allScenarios() []scenarioFile {
+	return append([]scenarioFile{{Name: Baseline}}, f.Scenarios...)
+}
+
 // differencesFrom names the kinds of change in which one scenario differs from another.
 func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 	for _, kind := range []struct {
@@ -25,9 +35,9 @@ func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 		keys func(f scenarioFile) any
 	}{
 		{WorksChange, func(f scenarioFile) any { // all but the other kinds, so that no new key goes unseen
-			f.Name, f.Against, f.Maps, f.RaiseFloors, f.RaiseWhere, f.SeaRise, f.FlowFactor = "", "", nil, 0, nil, 0, nil
+			f.Maps, f.RaiseFloors, f.RaiseWhere, f.SeaRise, f.FlowFactor = nil, 0, nil, 0, nil
 			f.DamageBegins, f.RemoveWhere, f.ValueFactor, f.ValueWhere = nil, nil, nil, nil
-			return f
+			return f.changes()
 		}},
 		{MapsChange, func(f scenarioFile) any { return []any{f.Maps, f.DamageBegins} }},
 		{FloorsChange, func(f scenarioFile) any { return fmt.Sprint(f.RaiseFloors, f.RaiseWhere) }},
@@ -45,7 +55,7 @@ func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 
 // compareScenarios finds what each scenario is compared with, and how it differs from that.
 func (l *loader) compareScenarios() error {
-	files := append([]scenarioFile{{Name: Baseline}}, l.file.Scenarios...)
+	files := l.file.allScenarios()
 	for i := 1; i < len(files); i++ {
 		f, s := files[i], &l.Scenarios[i]
 		if f.Against != "" {

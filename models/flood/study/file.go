@@ -78,6 +78,8 @@ type File struct {
 		DurationHours    *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
+	Economics *economicsFile `toml:"economics"`
+
 	Maps     *mapsFile      `toml:"maps"`
 	Observed []observedFile `toml:"observed"`
 
@@ -171,6 +173,9 @@ type scenarioFile struct {
 	FlowFactor  any               `toml:"flow_factor"`
 
 	DamageBegins *float64 `toml:"damage_begins"`
+
+	Cost       *float64 `toml:"cost"`
+	AnnualCost *float64 `toml:"annual_cost"`
 
 	Fragility map[string][][]float64 `toml:"fragility"`
 	Culverts  []culvertFile          `toml:"culvert"`

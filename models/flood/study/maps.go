@@ -76,7 +76,7 @@ func checkKeysOfMaps(text []byte) error {
 	if err := tomltext.Decode(text, &keys); err != nil {
 		return err
 	}
-	usable := []string{"version", "name", "seed", "years", "years_per_shard", "precision", "uncertainty", "currency", "pool", "terrain", "buildings", "maps", "scenario"}
+	usable := []string{"version", "name", "seed", "years", "years_per_shard", "precision", "uncertainty", "currency", "pool", "terrain", "buildings", "maps", "scenario", "economics"}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if !slices.Contains(usable, strings.ToLower(key)) && keys[key] != sim.Fast {
 			return fmt.Errorf("%s is for the solver, which [maps] replaces; delete one of the two", key)

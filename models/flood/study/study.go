@@ -57,6 +57,7 @@ type Study struct {
 	YearsOverride        int64   // from WithYears
 	Precision            float64 // if not zero, Years is only the first round
 	Pool                 PoolUse
+	Economics            *Economics // nil if the study has none
 
 	Frame               grid.Frame
 	CRS                 string      // a name such as EPSG:2965, or empty
@@ -99,6 +100,12 @@ type Scenario struct {
 
 	Against     int      // the index of the scenario that it is compared with, which comes before it
 	Differences []string // from that one, such as SeaChange
+
+	Cost *Cost // nil if it has none
+	// IsMeasure says that it has a cost, or changes neither the climate nor the values. Without is the index of the
+	// scenario in which it is not taken. That is the one that it is against, unless both have a cost and so are rivals.
+	IsMeasure bool
+	Without   int
 
 	valueFactors []float64     // nil if all are 1
 	levees       *walls.Layout // nil without any
@@ -146,9 +153,9 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios}
+			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
 	})
 }
 
