@@ -225,14 +225,7 @@ func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
 // wazero gives a slot of its own to each value that lives across a call, so these frames of 10 units take 10 kB.
 func TestLongFunctionsRecurseToTheLimitOnEveryEngine(t *testing.T) {
 	tier.Long(t)
-	module := wat(t, command(`(memory 1)
-		(func $same (param i64) (result i64) (local.get 0))
-		(func $long (param $depth i32) (param $sum i64) (result i64)
-			(if (local.get $depth) (then (local.set $sum (call $long (i32.sub (local.get $depth) (i32.const 1)) (local.get $sum)))))
-			(if (i32.eqz (i32.and (local.get $depth) (i32.const 255))) (then `+
-		strings.Repeat(`(local.set $sum (i64.add (i64.and (local.get $sum) (i64.const 1)) (i64.or (call $same (local.get $sum)) (i64.const 1))))`, 1200)+`))
-			(local.get $sum))
-		(func $main (param $shard i32) (call $answer (call $long (i32.const 39000) (i64.const 0))))`))
+	module := longRecursion(t, 1200)
 	admitted, _ := Admit(module)
 	inParallel(t, func(t *testing.T, e Engine) {
 		p := job{module: module}.load(t, e)
@@ -246,6 +239,32 @@ func TestLongFunctionsRecurseToTheLimitOnEveryEngine(t *testing.T) {
 	refusal, terms := errors.New("no room"), job{module: module}.load(t, Interpreter).contract
 	if _, err := isolate(t, Interpreter, terms, admitted, nil).Run(t.Context(), 0, RunOptions{Room: func(uint64) error { return refusal }}); !errors.Is(err, refusal) {
 		t.Errorf("the interpreter took its stack without asking: %v", err)
+	}
+}
+
+// longRecursion goes 39,000 calls deep in shard 0, and 152 in shard 1. Each step makes its frame larger on wazero, but costs no unit of depth.
+func longRecursion(t *testing.T, steps int) []byte {
+	return wat(t, command(`(memory 1)
+		(func $same (param i64) (result i64) (local.get 0))
+		(func $long (param $depth i32) (param $sum i64) (result i64)
+			(if (local.get $depth) (then (local.set $sum (call $long (i32.sub (local.get $depth) (i32.const 1)) (local.get $sum)))))
+			(if (i32.eqz (i32.and (local.get $depth) (i32.const 255))) (then `+
+		strings.Repeat(`(local.set $sum (i64.add (i64.and (local.get $sum) (i64.const 1)) (i64.or (call $same (local.get $sum)) (i64.const 1))))`, steps)+`))
+			(local.get $sum))
+		(func $main (param $shard i32) (call $answer (call $long (i32.shr_u (i32.const 39000) (i32.mul (local.get $shard) (i32.const 8))) (i64.const 0))))`))
+}
+
+func TestWazerosStackIsBounded(t *testing.T) {
+	module := longRecursion(t, 200)
+	admitted, _ := Admit(module)
+	inProcess := job{module: module}.load(t, Wazero)
+	isolated := isolate(t, Wazero, inProcess.contract, admitted, nil)
+	for shard, want := range map[uint64]uint64{0: deepStackBytes[Wazero], 1: 0} {
+		var asked uint64
+		got, err := isolated.Run(t.Context(), shard, RunOptions{Room: func(bytes uint64) error { asked = bytes; return nil }})
+		if err != nil || asked != want || !bytes.Equal(got.Outputs[0], output(t, inProcess, shard)) {
+			t.Errorf("shard %d: got %v and %v after asking for %d bytes, want %d", shard, got.Outputs, err, asked, want)
+		}
 	}
 }
 

@@ -20,9 +20,6 @@ var interpreterFrames int
 // A frame costs several units, so the kernel's own limit comes first.
 func init() { interpreterFrames = rewrite.StackUnits }
 
-// LimitInterpreter has every interpreter in this process give [ErrStack] past so many frames. None may be running.
-func LimitInterpreter(frames int) { interpreterFrames = frames }
-
 // PrepareInterpreted turns an admitted module, which it changes, into an image for [OpenInterpreted].
 func PrepareInterpreted(m *wasm.Module) ([]byte, error) {
 	if err := rewrite.ForWazero(m, ""); err != nil {
