@@ -18,7 +18,7 @@ const module = "github.com/tidepool-compute/tidepool/"
 var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "bundle", "jobfile", "replay"}
 
 // plumbing imports nothing else of Tidepool, so any package may import it.
-var plumbing = []string{"internal/atomicfile", "internal/csvtable", "internal/folderid", "internal/heap", "internal/keyvalue", "internal/loopback", "internal/memo", "internal/opinion", "internal/pagecache", "internal/peer", "internal/prefetch", "internal/priority", "internal/race", "internal/resident", "internal/socket", "internal/syspath", "internal/tier", "internal/timeline", "internal/tomltext", "internal/wait", "internal/web/folder", "internal/ziplayout"}
+var plumbing = []string{"internal/atomicfile", "internal/csvtable", "internal/folderid", "internal/heap", "internal/keyvalue", "internal/loopback", "internal/memo", "internal/opinion", "internal/pagecache", "internal/peer", "internal/prefetch", "internal/priority", "internal/race", "internal/resident", "internal/socket", "internal/syspath", "internal/terms", "internal/tier", "internal/timeline", "internal/tomltext", "internal/wait", "internal/web/folder", "internal/ziplayout"}
 
 func TestImportsPointOneWay(t *testing.T) {
 	may := map[string][]string{

@@ -60,8 +60,8 @@ func newAgentCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		newAgentStatusCommand(home),
-		newAgentPauseCommand(home, "pause", "Stop working now, until resumed", true),
-		newAgentPauseCommand(home, "resume", "Work again after a pause", false),
+		newAgentPauseCommand(home),
+		newAgentResumeCommand(home),
 		newAgentSetCommand(home),
 		newSelfTestCommand(),
 		newAgentServiceCommand("install", "Run the agent as a service, now and after each restart", func() error { return home.Install() }),

@@ -4,24 +4,33 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
-	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 )
 
-// settingsFlags returns flags that write into s, and have its values as defaults.
+// termsFlags returns flags that write into t, and have its values as defaults.
+func termsFlags(t *terms.Terms) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("terms", pflag.ContinueOnError)
+	flags.IntVar(&t.Cores, "cores", t.Cores, "shards to run at once; 0 is one for each core")
+	flags.TextVar(&t.Memory, "memory", t.Memory, "`size` of all running shards, such as 4GiB; 0 is half of the machine's")
+	flags.TextVar(&t.Disk, "disk", t.Disk, "`size` of the cache of kernels and inputs; 0 is 5GiB")
+	flags.TextVar(&t.Traffic, "traffic", t.Traffic, "`size` to send and receive in a day; 0 is 20GiB; none if dedicated")
+	flags.TextVar(&t.Rate, "rate", t.Rate, "top `speed` of that traffic, such as 10Mbit/s; 0 is any")
+	flags.TextVar(&t.Hours, "hours", t.Hours, "local `times` to work, such as 22-7, \"Mon-Fri 18-8, Sat-Sun\" or always")
+	flags.BoolVar(&t.MainsOnly, "mains-only", t.MainsOnly, "stop while on battery")
+	flags.IntVar(&t.BusyPercent, "busy-percent", t.BusyPercent, "step back while other programs use more of the processor; 0 is never")
+	flags.IntVar(&t.IdleMinutes, "idle-minutes", t.IdleMinutes, "work only once nobody has used the machine for so long")
+	return flags
+}
+
+// settingsFlags is [termsFlags] with what only a machine sets.
 func settingsFlags(s *volunteer.Settings) *pflag.FlagSet {
-	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
-	flags.IntVar(&s.Cores, "cores", s.Cores, "shards to run at once; 0 is one for each core")
-	flags.TextVar(&s.Memory, "memory", s.Memory, "`size` of all running shards, such as 4GiB; 0 is half of the machine's")
-	flags.TextVar(&s.Disk, "disk", s.Disk, "`size` of the cache of kernels and inputs; 0 is 5GiB")
-	flags.TextVar(&s.Traffic, "traffic", s.Traffic, "`size` to send and receive in a day; 0 is 20GiB; none if dedicated")
-	flags.TextVar(&s.Hours, "hours", s.Hours, "local `times` to work, such as 22:00-07:00, or always")
-	flags.BoolVar(&s.MainsOnly, "mains-only", s.MainsOnly, "stop while on battery")
-	flags.IntVar(&s.BusyPercent, "busy-percent", s.BusyPercent, "step back while other programs use more of the processor; 0 is never")
+	flags := termsFlags(&s.Terms)
 	flags.BoolVar(&s.NoUpdates, "no-updates", s.NoUpdates, "never look for a newer version")
 	flags.TextVar(&s.Proxy, "proxy", s.Proxy, "`URL` of a web proxy to try before the system's, or pac+URL")
 	return flags
@@ -47,13 +56,36 @@ func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
 	return cmd
 }
 
-func newAgentPauseCommand(home *volunteer.Home, name, short string, paused bool) *cobra.Command {
-	return command(name, short, "tidepool agent "+name,
-		func(cmd *cobra.Command, _ []string) error {
-			settings, err := home.SetPaused(paused)
-			if err != nil {
-				return err
-			}
-			return cli.Printf(cmd, settings, "The agent is %sd.\n", name)
-		})
+// pauseFlag returns what reads the length of a pause, which is zero if it has no end.
+func pauseFlag(cmd *cobra.Command) func() (time.Duration, error) {
+	length := cmd.Flags().Duration("for", 0, "go on by itself after this `time`, such as 90m or 48h")
+	return func() (time.Duration, error) {
+		if cmd.Flags().Changed("for") && *length < time.Second {
+			return 0, fmt.Errorf("the pause is %v, but must be a time such as 90m or 48h", *length)
+		}
+		return *length, nil
+	}
+}
+
+func newAgentPauseCommand(home *volunteer.Home) *cobra.Command {
+	cmd := command("pause", "Stop working now, for a time or until resumed", "tidepool agent pause --for 2h", nil)
+	readLength := pauseFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		length, err := readLength()
+		if err != nil {
+			return err
+		}
+		until, text := time.Time{}, "The agent is paused.\n"
+		if length > 0 {
+			until, text = time.Now().Add(length), fmt.Sprintf("The agent is paused for %v.\n", length)
+		}
+		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprint(w, text) })(home.Pause(until))
+	}
+	return cmd
+}
+
+func newAgentResumeCommand(home *volunteer.Home) *cobra.Command {
+	return command("resume", "Work again after a pause", "tidepool agent resume", func(cmd *cobra.Command, _ []string) error {
+		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, "The agent is resumed.") })(home.Resume())
+	})
 }

@@ -33,15 +33,12 @@ const (
 	officePatience = 3 * time.Second
 )
 
-// A Network is a machine's ways out. It counts the bytes that its transports move.
+// A Network is a machine's ways out. It counts the bytes that its transports move, and can cap their rate.
 type Network struct {
 	// Proxy returns the volunteer's choice: nil, a proxy, or a PAC file's address with "pac+" before it.
 	Proxy func() *url.URL
-	bytes atomic.Uint64
+	meter
 }
-
-// Bytes returns what has been sent and received so far.
-func (n *Network) Bytes() uint64 { return n.bytes.Load() }
 
 // Transport returns a transport for HTTPS. Plain HTTP goes direct.
 func (n *Network) Transport(config *tls.Config) *http.Transport {
@@ -66,21 +63,8 @@ func (n *Network) countedDialer(timeout time.Duration) func(ctx context.Context,
 		if err != nil {
 			return nil, err
 		}
-		return countedConn{conn, &n.bytes}, nil
+		return meteredConn{conn, &n.meter}, nil
 	}
-}
-
-type countedConn struct {
-	net.Conn
-	bytes *atomic.Uint64
-}
-
-func (c countedConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
-func (c countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
-
-func (c countedConn) count(n int, err error) (int, error) {
-	c.bytes.Add(uint64(n))
-	return n, err
 }
 
 // A source names proxies for an address.
@@ -201,5 +185,5 @@ func (s *search) connect(ctx context.Context, proxy *url.URL, own account) (net.
 	if err != nil {
 		return nil, err
 	}
-	return race.Secure(ctx, countedConn{conn, &s.bytes}, s.config, s.address)
+	return race.Secure(ctx, meteredConn{conn, &s.meter}, s.config, s.address)
 }

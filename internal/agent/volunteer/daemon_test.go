@@ -3,6 +3,8 @@ package volunteer
 import (
 	"log/slog"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/terms"
 )
 
 func TestTheFirstOfferFitsTheDisk(t *testing.T) {
@@ -13,7 +15,7 @@ func TestTheFirstOfferFitsTheDisk(t *testing.T) {
 	if _, _, err := home.accept(fakeGateway(t, identity, welcome)); err != nil {
 		t.Fatal(err)
 	}
-	if err := home.saveSettings(Settings{Disk: Size{vast}}); err != nil {
+	if err := home.saveSettings(Settings{Terms: terms.Terms{Disk: terms.Size{Bytes: vast}}}); err != nil {
 		t.Fatal(err)
 	}
 	lock := must(home.lock(t.Context()))

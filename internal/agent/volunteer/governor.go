@@ -38,8 +38,11 @@ type reading struct {
 	memoryBytes uint64
 	memory      memoryReading
 	disk        diskReading
-	onBattery   bool
-	batteryErr  error
+	power       powerReading
+	powerErr    error
+	// idle is the time since anybody used the machine, or zero if that was not asked.
+	idle    time.Duration
+	idleErr error
 	// othersPercent is the share of all cores that other programs used since the last reading.
 	othersPercent float64
 	loadErr       error
@@ -74,6 +77,8 @@ type decision struct {
 	capacity agent.Capacity
 	// trafficBytes is the cap on a day's traffic, or zero for none.
 	trafficBytes uint64
+	// rateBytes is the cap on a second's, likewise.
+	rateBytes uint64
 	// resting says why there are no slots.
 	resting string
 }
@@ -82,6 +87,7 @@ type decision struct {
 type governor struct {
 	machine reading
 	traffic trafficMeter
+	battery batteryGuard
 	recent  [calmReadings]float64 // of othersPercent
 	// recentMemory has the latest reading first.
 	recentMemory [roomyReadings]memoryReading
@@ -89,6 +95,7 @@ type governor struct {
 
 func (g *governor) observe(machine reading) {
 	g.machine = machine
+	g.battery.observe(machine.power)
 	copy(g.recent[1:], g.recent[:])
 	g.recent[0] = machine.othersPercent
 	copy(g.recentMemory[1:], g.recentMemory[:])
@@ -105,14 +112,16 @@ func (g *governor) roomInMemory() uint64 {
 
 // decide never guesses in the pool's favour: what cannot be told counts as a reason to rest.
 func (g *governor) decide(s Settings, now time.Time) decision {
-	d := decision{trafficBytes: s.trafficBytes(), capacity: agent.Capacity{
-		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
-		DiskBytes:   min(cmp.Or(s.Disk.bytes, defaultDiskBytes), g.machine.disk.room()),
+	d := decision{trafficBytes: s.trafficBytes(), rateBytes: s.Rate.Bytes, capacity: agent.Capacity{
+		MemoryBytes: min(cmp.Or(s.Memory.Bytes, g.machine.memoryBytes/2), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
+		DiskBytes:   min(cmp.Or(s.Disk.Bytes, defaultDiskBytes), g.machine.disk.room()),
 		TrafficUsed: g.traffic.reaches(s.trafficBytes()),
 	}}
 	switch {
 	case s.Paused:
 		d.resting = "paused until you run tidepool agent resume"
+	case s.PauseEnd(now) != "":
+		d.resting = "paused until " + s.PauseEnd(now)
 	case !s.Hours.Include(now):
 		d.resting = "outside the hours " + s.Hours.String()
 	case d.capacity.TrafficUsed:
@@ -121,10 +130,16 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 		d.resting = "the disk is nearly full"
 	case g.roomInMemory() == 0:
 		d.resting = "other programs are using nearly all the memory"
-	case s.MainsOnly && g.machine.batteryErr != nil:
-		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.batteryErr)
-	case s.MainsOnly && g.machine.onBattery:
+	case s.MainsOnly && g.machine.powerErr != nil:
+		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.powerErr)
+	case s.MainsOnly && g.machine.power.onBattery:
 		d.resting = "on battery"
+	case g.battery.isLow:
+		d.resting = fmt.Sprintf("the battery is low, and must charge to %d%%", chargedPercent)
+	case s.IdleMinutes > 0 && g.machine.idleErr != nil:
+		d.resting = fmt.Sprintf("cannot tell whether this machine is in use (%v); to work anyway, run tidepool agent set --idle-minutes 0", g.machine.idleErr)
+	case g.machine.idle < time.Duration(s.IdleMinutes)*time.Minute:
+		d.resting = fmt.Sprintf("somebody has used this machine in the last %d min", s.IdleMinutes)
 	case s.BusyPercent > 0 && g.machine.loadErr != nil:
 		d.resting = fmt.Sprintf("cannot tell whether this machine is busy (%v); to work anyway, run tidepool agent set --busy-percent 0", g.machine.loadErr)
 	case s.BusyPercent > 0 && slices.Max(g.recent[:]) > float64(s.BusyPercent):

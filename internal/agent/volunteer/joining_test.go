@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -209,8 +210,8 @@ func TestAnAgentRestsThroughARestartUntilItsTermsAreGivenAgain(t *testing.T) {
 		_, stop = runInvited(t, home, invite)
 		awaitStatus(t, home, Resting, "run tidepool agent set")
 		for _, paused := range []bool{true, false} {
-			if terms, err := home.SetPaused(paused); !errors.Is(err, errNoSettings) {
-				t.Errorf("a pause or its end gave the terms %v, and %v", terms, err)
+			if got, err := home.changePause(func(t *terms.Terms) { t.Paused = paused }); !errors.Is(err, errNoSettings) {
+				t.Errorf("a pause or its end gave the terms %v, and %v", got, err)
 			}
 		}
 		terms := must(home.ChangeSettings(func(s *Settings) error { s.MainsOnly, s.BusyPercent, s.LowPriority = false, 0, false; return nil }))

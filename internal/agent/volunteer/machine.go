@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/cpu"
@@ -17,9 +18,10 @@ import (
 // assumedMemoryBytes is a small laptop's, for a machine that does not tell.
 const assumedMemoryBytes = 4 << 30
 
-// sensors read this machine. They judge whether it is in use by the processor's
-// load, which a service can see, and not by the keyboard, which it cannot.
+// sensors read this machine.
 type sensors struct {
+	// usedAt outlasts a session, whose idle time the system forgets when it is locked or ends.
+	usedAt   time.Time
 	last     cpuSeconds
 	yielders yielders
 }
@@ -39,7 +41,8 @@ func (now cpuSeconds) othersPercent(then cpuSeconds) float64 {
 	return 100 * (now.busy - then.busy - max(now.own-then.own, now.yielding-then.yielding)) / (now.all - then.all)
 }
 
-func (s *sensors) read(settings Settings) reading {
+// read asks whether the machine is in use only if watchesUse is set, since that can take a process.
+func (s *sensors) read(watchesUse bool) reading {
 	r := reading{cores: runtime.GOMAXPROCS(0), mostShards: sandbox.DefaultEngine.MostShards(), memoryBytes: assumedMemoryBytes}
 	// A shard may grow or end between two readings, so it counts with the larger: the error is then no reason to give work back.
 	held := sandbox.ChildResidentBytes()
@@ -50,14 +53,25 @@ func (s *sensors) read(settings Settings) reading {
 	if limit, err := memlimit.FromCgroup(); err == nil && limit > 0 { // of a container or a service
 		r.memoryBytes = min(r.memoryBytes, limit)
 	}
-	if settings.MainsOnly {
-		r.onBattery, r.batteryErr = onBattery()
+	r.power, r.powerErr = readPower()
+	if watchesUse {
+		var idle time.Duration
+		idle, r.idleErr = readIdleTime()
+		r.idle = s.noteIdle(idle, time.Now())
 	}
 	now, err := s.readCPU()
 	if r.loadErr = err; err == nil {
 		r.othersPercent, s.last = now.othersPercent(s.last), now
 	}
 	return r
+}
+
+// noteIdle takes what the system says, and returns the time since the last use that any reading has shown.
+func (s *sensors) noteIdle(idle time.Duration, now time.Time) time.Duration {
+	if idle < now.Sub(s.usedAt) {
+		s.usedAt = now.Add(-idle)
+	}
+	return now.Sub(s.usedAt)
 }
 
 func (s *sensors) readCPU() (cpuSeconds, error) {

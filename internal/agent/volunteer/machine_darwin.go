@@ -1,11 +1,19 @@
 package volunteer
 
-import (
-	"bytes"
-	"os/exec"
-)
+import "time"
 
-func onBattery() (bool, error) {
-	report, err := exec.Command("/usr/bin/pmset", "-g", "batt").Output()
-	return err == nil && !bytes.Contains(report, []byte("'AC Power'")), err
+func readPower() (powerReading, error) {
+	report, err := askSystem("/usr/bin/pmset", "-g", "batt")
+	if err != nil {
+		return powerReading{}, err
+	}
+	return powerByPMSet(report), nil
+}
+
+func readIdleTime() (time.Duration, error) {
+	report, err := askSystem("/usr/sbin/ioreg", "-r", "-d", "1", "-c", "IOHIDSystem")
+	if err != nil {
+		return 0, err
+	}
+	return idleByIOReg(report)
 }

@@ -36,9 +36,19 @@ func TestTheChargerIsBelievedBeforeTheBattery(t *testing.T) {
 			name, value, _ := strings.Cut(attribute, "=")
 			supplies[name] = &fstest.MapFile{Data: []byte(value + "\n")}
 		}
-		if got, err := unplugged(supplies); got != want || err != nil {
+		if got, err := powerOf(supplies); got.onBattery != want || err != nil {
 			t.Errorf("%s: got %v and %v", machine, got, err)
 		}
+	}
+}
+
+func TestTheFullerOfALaptopsBatteriesCounts(t *testing.T) {
+	supplies := fstest.MapFS{"AC/online": {Data: []byte("1\n")}, "mouse/scope": {Data: []byte("Device\n")}}
+	for name, percent := range map[string]string{"BAT0": "40\n", "BAT1": "5\n", "mouse": "90\n"} {
+		supplies[name+"/capacity"] = &fstest.MapFile{Data: []byte(percent)}
+	}
+	if got, err := powerOf(supplies); got != (powerReading{hasCharge: true, percent: 40}) || err != nil {
+		t.Errorf("got %+v and %v", got, err)
 	}
 }
 

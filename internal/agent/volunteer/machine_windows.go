@@ -10,17 +10,17 @@ import (
 
 var getSystemPowerStatus = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetSystemPowerStatus")
 
-func onBattery() (bool, error) {
-	const offline = 0
+func readPower() (powerReading, error) {
+	const offline, noBattery = 0, 128
 	var status struct { // SYSTEM_POWER_STATUS
-		acLine byte
-		_      [3]byte
-		_      [2]uint32
+		acLine, batteryFlags, percent, _ byte
+		_                                [2]uint32
 	}
 	if ok, _, err := getSystemPowerStatus.Call(uintptr(unsafe.Pointer(&status))); ok == 0 {
-		return false, err
+		return powerReading{}, err
 	}
-	return status.acLine == offline, nil
+	hasCharge := status.batteryFlags&noBattery == 0 && status.percent <= 100
+	return powerReading{onBattery: status.acLine == offline, hasCharge: hasCharge, percent: int(status.percent)}, nil
 }
 
 // yielders are the programs of the idle priority class. Windows does not add up their time.

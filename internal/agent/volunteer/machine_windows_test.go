@@ -19,3 +19,12 @@ func TestTheZoneAndTheProcessesAreRead(t *testing.T) {
 		t.Errorf("this process is not among %v", y.used)
 	}
 }
+
+func TestThePowerAndTheIdleTimeAreRead(t *testing.T) {
+	if _, err := readPower(); err != nil {
+		t.Error(err)
+	}
+	if idle, err := readIdleTime(); err != nil || idle < 0 {
+		t.Errorf("got %v and %v", idle, err)
+	}
+}

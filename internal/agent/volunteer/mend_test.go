@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -110,7 +111,7 @@ func TestCommandsSucceedWhileTheirFilesAreRead(t *testing.T) {
 
 func TestNoMoreMemoryIsOfferedThanTheMachineAllows(t *testing.T) {
 	g := governor{machine: reading{cores: 1, memoryBytes: 512 << 20}}
-	if offer := g.decide(Settings{Memory: Size{4 << 30}}, time.Now()).capacity.MemoryBytes; offer != 512<<20 {
+	if offer := g.decide(Settings{Terms: terms.Terms{Memory: terms.Size{Bytes: 4 << 30}}}, time.Now()).capacity.MemoryBytes; offer != 512<<20 {
 		t.Errorf("it offers %d bytes", offer)
 	}
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -354,7 +355,7 @@ func TestAFullDiskHidesNoStatusAndRefusesNoPause(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = os.WriteFile(home.path("filler"), make([]byte, 1<<20), 0o600)
-	err := errors.Join(home.saveSettings(Settings{Paused: true}), home.saveJSON(statusFile, Status{State: Resting}))
+	err := errors.Join(home.saveSettings(Settings{Terms: terms.Terms{Paused: true}}), home.saveJSON(statusFile, Status{State: Resting}))
 	if err != nil || !must(home.settings()).Paused || home.lastStatus().State != Resting {
 		t.Errorf("the status is %+v: %v", home.lastStatus(), err)
 	}

@@ -7,27 +7,21 @@ import (
 	"io/fs"
 	"net/url"
 	"runtime"
+	"slices"
 	"strings"
+	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // Settings are a volunteer's terms. The zero value suits a machine that has nothing else to do.
 type Settings struct {
-	Version     int   `toml:"version" json:"-"`
-	Paused      bool  `toml:"paused" json:"paused"`
-	Cores       int   `toml:"cores" json:"cores" comment:"Shards that run at once. 0 is one for each core."`
-	Memory      Size  `toml:"memory" json:"memory" comment:"For all running shards together. 0 is half of the machine's."`
-	Disk        Size  `toml:"disk" json:"disk" comment:"For kernels and inputs. 0 is 5 GiB."`
-	Traffic     Size  `toml:"traffic,omitempty" json:"traffic" comment:"Sent and received in a day. 0 is 20 GiB at low priority, and otherwise no cap."`
-	Hours       Hours `toml:"hours" json:"hours" comment:"Local times to work, such as \"22:00-07:00\". Empty is always."`
-	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
-	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
-	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
+	Version int `toml:"version" json:"-"`
+	terms.Terms
+	LowPriority bool `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
 	// NoUpdates keeps the signer of releases from running code here. It is off because the agent then misses
 	// fixes to its sandbox. Turn it on where an administrator deploys each version. See journal/self-updates.md.
 	NoUpdates bool  `toml:"no_updates,omitempty" json:"no_updates" comment:"Never look for a newer version."`
@@ -37,54 +31,38 @@ type Settings struct {
 // Considerate returns the terms for a machine that somebody uses.
 func Considerate() Settings {
 	const ordinaryUse = 25 // percent: typing and reading stay below it, a call or a build does not
-	return Settings{Cores: max(runtime.GOMAXPROCS(0)/2, 1), MainsOnly: true, BusyPercent: ordinaryUse, LowPriority: true}
+	return Settings{Terms: terms.Terms{Cores: max(runtime.GOMAXPROCS(0)/2, 1), MainsOnly: true, BusyPercent: ordinaryUse}, LowPriority: true}
 }
 
 // trafficBytes is zero for no cap. A machine that does not give way is a dedicated one, and has none unless it is set.
 func (s Settings) trafficBytes() uint64 {
-	if s.Traffic.bytes == 0 && s.LowPriority {
+	if s.Traffic.Bytes == 0 && s.LowPriority {
 		return defaultTrafficBytes
 	}
-	return s.Traffic.bytes
+	return s.Traffic.Bytes
 }
 
 // String says when and how much a machine works, to follow "It works".
 func (s Settings) String() string {
-	terms := []string{"on every core"}
-	if s.Cores > 0 {
-		terms[0] = "on " + english.Plural(s.Cores, "core", "")
+	var phrases []string
+	if s.Cores == 0 {
+		phrases = append(phrases, "on every core")
 	}
-	for _, term := range []struct {
-		applies bool
-		text    string
-	}{
-		{s.Memory.bytes > 0, "in " + humanize.IBytes(s.Memory.bytes) + " of memory"},
-		{s.Disk.bytes > 0, "with " + humanize.IBytes(s.Disk.bytes) + " of disk"},
-		{s.trafficBytes() > 0, "with " + humanize.IBytes(s.trafficBytes()) + " of traffic a day"},
-		{len(s.Hours.spans) > 0, "during " + s.Hours.String()},
-		{s.LowPriority, "at low priority"},
-		{s.MainsOnly, "never on battery"},
-		{s.BusyPercent > 0, fmt.Sprintf("only while other programs use under %d%% of the processor", s.BusyPercent)},
-		{s.NoUpdates, "with no updates"},
-		{s.Paused, "but is paused now"},
-	} {
-		if term.applies {
-			terms = append(terms, term.text)
-		}
+	if s.LowPriority {
+		phrases = append(phrases, "at low priority")
 	}
-	return strings.Join(terms, ", ")
+	if s.NoUpdates {
+		phrases = append(phrases, "with no updates")
+	}
+	s.Traffic.Bytes = s.trafficBytes()
+	return strings.Join(slices.Insert(s.Phrases(localTime()), min(s.Cores, 1), phrases...), ", ")
 }
 
 func (s Settings) validate() error {
-	switch {
-	case s.Version > formatVersion:
+	if s.Version > formatVersion {
 		return errors.New("it is from a newer tidepool: upgrade this one")
-	case s.Cores < 0:
-		return fmt.Errorf("cores is %d, but must be 0 (all) or more", s.Cores)
-	case s.BusyPercent < 0 || s.BusyPercent > 100:
-		return fmt.Errorf("the busy percentage is %d, but must be from 0 (never step back) to 100", s.BusyPercent)
 	}
-	return nil
+	return s.Validate()
 }
 
 // errNoSettings makes an agent rest. Any terms that it guessed could be ones that its volunteer had refused.
@@ -161,11 +139,19 @@ func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
 	return settings, h.saveSettings(settings)
 }
 
-// SetPaused changes only that. It refuses terms that are lost or broken, since nobody would see what it put in their place.
-func (h Home) SetPaused(paused bool) (Settings, error) {
+// Pause stops the work until a time, or until [Home.Resume] if that is zero.
+func (h Home) Pause(until time.Time) (Settings, error) {
+	return h.changePause(func(t *terms.Terms) { t.Pause(until) })
+}
+
+// Resume ends a pause.
+func (h Home) Resume() (Settings, error) { return h.changePause((*terms.Terms).Resume) }
+
+// changePause refuses terms that are lost or broken, since nobody would see what it put in their place.
+func (h Home) changePause(change func(*terms.Terms)) (Settings, error) {
 	return h.ChangeSettings(func(s *Settings) error {
 		_, err := h.settings()
-		s.Paused = paused
+		change(&s.Terms)
 		return err
 	})
 }
@@ -180,35 +166,6 @@ func (h Home) saveSettings(settings Settings) error {
 		return err
 	}
 	return h.save(settingsFile, content)
-}
-
-// Size is a cap in bytes, written with a unit. Zero is the default cap.
-type Size struct{ bytes uint64 }
-
-// smallestSize catches a number whose unit was left out.
-const smallestSize = 1 << 20
-
-// MarshalText implements [encoding.TextMarshaler].
-func (s Size) MarshalText() ([]byte, error) {
-	const digits = 6 // enough that saving a cap does not move it
-	if s.bytes == 0 {
-		return []byte("0"), nil
-	}
-	number, unit, _ := strings.Cut(humanize.IBytesN(s.bytes, digits), " ")
-	if strings.Contains(number, ".") {
-		number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
-	}
-	return []byte(number + " " + unit), nil
-}
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (s *Size) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
-	if err != nil || 0 < size && size < smallestSize || bytes.ContainsRune(text, ',') {
-		return fmt.Errorf("%.40q is not a size such as 500MiB or 1.5GiB", text)
-	}
-	s.bytes = size
-	return nil
 }
 
 // Proxy is the address of a web proxy or a PAC file, or none.

@@ -13,6 +13,7 @@ import (
 	"github.com/shirou/gopsutil/v4/cpu"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 )
 
 func settingsOf(t *testing.T, text string) Settings {
@@ -22,18 +23,6 @@ func settingsOf(t *testing.T, text string) Settings {
 		t.Fatal(err)
 	}
 	return settings
-}
-
-func TestHoursAsPeopleTypeThem(t *testing.T) {
-	for text, want := range map[string]string{
-		"22:00-07:00": "22:00-07:00", "22-7": "22:00-07:00", "10 PM to 7 AM": "22:00-07:00", "22.00 – 7.00": "22:00-07:00",
-		"12-13; 18:30-24:00": "12:00-13:00,18:30-00:00", "always": "", "": "",
-	} {
-		var hours Hours
-		if err := hours.UnmarshalText([]byte(text)); err != nil || hours.String() != want {
-			t.Errorf("%q gave %q and %v, want %q", text, hours, err, want)
-		}
-	}
 }
 
 func TestBadSettingsAreRefusedByName(t *testing.T) {
@@ -50,7 +39,7 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 }
 
 func FuzzSettingsSurviveSaving(f *testing.F) {
-	f.Add("\ufeffcores = 2\r\nmemory = '1.5 GiB'\r\ndisk = '500MB'\r\nhours = '9pm-7am'\r\nproxy = 'http://p:3128'")
+	f.Add("\ufeffcores = 2\r\nmemory = '1.5 GiB'\r\ndisk = '500MB'\r\nrate = '1Mbit/s'\r\npaused_until = 2099-01-01T03:00:00Z\r\nhours = '9pm-7am'\r\nproxy = 'http://p:3128'")
 	f.Fuzz(func(t *testing.T, text string) {
 		settings, err := parseSettings([]byte(text))
 		if err != nil {
@@ -75,18 +64,26 @@ func TestGovernor(t *testing.T) {
 		slots    int
 		resting  string
 	}{
-		{settings: "", machine: reading{cores: 8, onBattery: true, othersPercent: 100, loadErr: blind}, slots: 8},
+		{settings: "", machine: reading{cores: 8, power: powerReading{onBattery: true}, othersPercent: 100, loadErr: blind}, slots: 8},
 		{settings: considerate, machine: reading{cores: 8, othersPercent: 20}, slots: 2},
 		{settings: considerate + "hours = '22-7'", slots: 2},
 		{settings: considerate + "hours = '7-22'", resting: "outside the hours"},
 		{settings: considerate + "paused = true", resting: "paused"},
-		{settings: considerate, machine: reading{onBattery: true}, resting: "on battery"},
+		{settings: considerate, machine: reading{power: powerReading{onBattery: true}}, resting: "on battery"},
 		{settings: considerate, machine: reading{othersPercent: 30}, resting: "other programs"},
 		{settings: considerate, machine: reading{cores: 8, mostShards: 1}, slots: 1},
 		{settings: considerate, machine: reading{disk: diskReading{100 << 30, 1 << 30}}, resting: "the disk is nearly full"},
+		{settings: considerate + "hours = 'Mon 22-7'", slots: 2},
+		{settings: considerate + "hours = 'Tue 22-7'", resting: "outside the hours"},
+		{settings: considerate + "paused_until = 2030-01-01T03:00:01Z", resting: "paused until Tue 1 Jan 03:00"},
+		{settings: considerate + "paused_until = 2030-01-01T03:00:00Z", slots: 2},
+		{settings: considerate + "idle_minutes = 5", machine: reading{idle: 299 * time.Second}, resting: "somebody has used"},
+		{settings: considerate + "idle_minutes = 5", machine: reading{idle: 300 * time.Second}, slots: 2},
+		{settings: "", machine: reading{power: powerReading{true, true, 29}}, resting: "the battery is low"},
 		// Silence from a sensor is not idleness.
+		{settings: "idle_minutes = 5", machine: reading{idle: time.Hour, idleErr: blind}, resting: "cannot tell whether this machine is in use"},
 		{settings: considerate, machine: reading{loadErr: blind}, resting: "cannot tell whether this machine is busy"},
-		{settings: considerate, machine: reading{batteryErr: blind}, resting: "cannot tell whether this machine is on battery"},
+		{settings: considerate, machine: reading{powerErr: blind}, resting: "cannot tell whether this machine is on battery"},
 	} {
 		var g governor
 		g.observe(test.machine)
@@ -101,7 +98,7 @@ func TestBusySpellEndsOnlyAfterACalm(t *testing.T) {
 	var g governor
 	for i, load := range []float64{90, 0, 0, 90, 0, 0, 0} {
 		g.observe(reading{cores: 1, othersPercent: load})
-		if working := g.decide(Settings{BusyPercent: 25}, time.Time{}).capacity.Slots > 0; working != (i == 6) {
+		if working := g.decide(Settings{Terms: terms.Terms{BusyPercent: 25}}, time.Time{}).capacity.Slots > 0; working != (i == 6) {
 			t.Errorf("after reading %d, working is %v", i, working)
 		}
 	}
@@ -135,7 +132,7 @@ func TestShardsLeaveMemoryForOtherPrograms(t *testing.T) {
 	}
 	wantOffer(6000, 4096)
 	wantOffer(300, 0)
-	if memory := new(sensors).read(Settings{}).memory; memory.totalBytes == 0 || memory.freeBytes == 0 {
+	if memory := new(sensors).read(false).memory; memory.totalBytes == 0 || memory.freeBytes == 0 {
 		t.Errorf("this machine's memory reads as %+v", memory)
 	}
 }
@@ -181,9 +178,22 @@ func TestTrafficRestsTheAgentUntilMidnightEvenThroughARestart(t *testing.T) {
 // An update that is undone leaves the last release to read them, and that refuses a key which it does not know.
 func TestTheDefaultTrafficIsNotSaved(t *testing.T) {
 	for traffic, saved := range map[uint64]bool{0: false, 1 << 30: true} {
-		if text := string(must(toml.Marshal(Settings{Traffic: Size{traffic}}))); strings.Contains(text, "traffic") != saved {
+		if text := string(must(toml.Marshal(Settings{Terms: terms.Terms{Traffic: terms.Size{Bytes: traffic}}}))); strings.Contains(text, "traffic") != saved {
 			t.Errorf("%d bytes are saved as:\n%s", traffic, text)
 		}
+	}
+}
+
+func TestNewerTermsAreSavedOnlyIfSetAndReadBack(t *testing.T) {
+	home, until := Home(t.TempDir()), time.Date(2030, 1, 1, 3, 0, 0, 0, time.UTC)
+	must(0, errors.Join(home.save(membershipFile, nil), home.saveSettings(Considerate())))
+	if saved := string(must(home.load(settingsFile))); strings.Contains(saved, "rate") || strings.Contains(saved, "idle") || strings.Contains(saved, "until") {
+		t.Errorf("release 0.7.0 cannot read:\n%s", saved)
+	}
+	must(home.ChangeSettings(func(s *Settings) error { s.Rate.Bytes, s.IdleMinutes, s.Paused = 1<<20, 5, true; return nil }))
+	must(home.Pause(until))
+	if s := must(home.settings()); s.Rate.Bytes != 1<<20 || s.IdleMinutes != 5 || s.Paused || !s.PausedUntil.Equal(until) || must(home.Resume()).PausedUntil != nil {
+		t.Errorf("they read back as %+v", s)
 	}
 }
 
@@ -218,7 +228,7 @@ func TestAChangeOfTermsUndoesNoPauseThatCameMeanwhile(t *testing.T) {
 		home, paused := Home(t.TempDir()), make(chan error, 1)
 		must(0, errors.Join(home.save(membershipFile, nil), home.saveSettings(Settings{})))
 		must(home.ChangeSettings(func(s *Settings) error {
-			go func() { _, err := home.SetPaused(true); paused <- err }()
+			go func() { _, err := home.Pause(time.Time{}); paused <- err }()
 			synctest.Wait()
 			s.Cores = 1
 			return nil
