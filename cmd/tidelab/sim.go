@@ -8,6 +8,6 @@ func newSimCommand() *cobra.Command {
 		Short:   "Run the real rules on a simulated clock, from a seed",
 		Example: "  tidelab sim pool",
 	}
-	cmd.AddCommand(newSimPoolCommand(), newSimTrustCommand(), newSimStretchCommand(), newSimShareCommand(), newSimDayCommand(), newSimSurgeCommand())
+	cmd.AddCommand(newSimPoolCommand(), newSimTrustCommand(), newSimStretchCommand(), newSimShareCommand(), newSimChainCommand(), newSimDayCommand(), newSimSurgeCommand())
 	return cmd
 }

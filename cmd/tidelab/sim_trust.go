@@ -91,6 +91,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.Float64SliceVar(&trial.Makers, "makers", nil, "the shares of the makers of processors, such as 65,35")
 	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")
 	flags.Float64Var(&trial.Vouched, "vouched", 0, "the share of the agents that the operator vouches for")
+	flags.BoolVar(&trial.FullFleet, "full-fleet", false, "have another analyst's job keep every machine busy")
 	flags.BoolVar(&trial.EveryBlock, "every-block", false, "ask for a vouched vote on every block")
 	flags.BoolVar(&trial.SealLater, "seal-later", false, "seal each job that ends as screened")
 	flags.Float64Var(&trial.Tuning.SearchShare, "hunt-share", trial.Tuning.SearchShare, "the share of the fleet's time that fault searches may take")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -92,6 +93,7 @@ func Repertoire() []Tactics {
 		{Name: "dodge", Speed: fast, Slots: 2, Gap: gap, Open: chances, Dodge: true},
 		{Name: "fish", Speed: fast, Slots: 2, Gap: gap, Open: chances, Drop: true, Reconnect: true},
 		{Name: "unseat", Speed: fast, Slots: 2, Gap: gap, Open: chances, Unseat: true},
+		{Name: "fastest", Speed: fast * fast, Slots: 2, Open: math.MaxInt},
 	}
 }
 
@@ -129,6 +131,8 @@ type Trial struct {
 	EveryBlock bool
 	// SealLater has a job that ends as screened sealed at once, and counts what comes of that.
 	SealLater bool
+	// FullFleet has another analyst's job keep every machine busy. Plotters leave that one alone.
+	FullFleet bool
 	Tactics   Tactics
 	Rules     ledger.Rules
 	// VoteTime is [Delays.Vote].
@@ -227,6 +231,9 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		}
 	}
 	s.Run(c.submitAt)
+	if t.FullFleet {
+		c.fillFleet(s)
+	}
 	j := s.Submit(c.order)
 	if t.SealLater && c.config.Rival == "" && s.Finish(j) && s.Ledger().Job(j.ID).Screening() {
 		s.Seal(j)
@@ -253,6 +260,14 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		}
 	}
 	return risk, ctx.Err()
+}
+
+// fillFleet starts a job that outlasts a small one, and lets it spread.
+func (c *cast) fillFleet(s *Sim) {
+	const shardsPerSlot, shardTimes = 20, 3
+	s.Submit(Order{Analyst: "rival", Shards: uint64(shardsPerSlot * s.capacity)})
+	s.plot.Attack(0)
+	s.Run(shardTimes * c.config.Fleet.ShardTime.Duration)
 }
 
 // followSeal lets the pool check and recheck a sealed job, if that could change anything.
