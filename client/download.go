@@ -77,6 +77,12 @@ var ErrLostObjects = errors.New("the backup lacks files or records that the pool
 // lostNote ends such a backup. A header would come too early, and proxies drop trailers.
 var lostNote = regexp.MustCompile(`\nlacks (\d+) lost objects\.$`)
 
+// NoteBackup tells the pool that a whole backup has been saved, for its metric of the last one's age.
+func (c *Client) NoteBackup(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodPut, path: "/backup/saved"})
+	return err
+}
+
 // Backup writes a consistent copy of all that the pool stores. After any error but [ErrLostObjects], what was written is of no use.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	var end tail

@@ -1,4 +1,4 @@
-# Example Prometheus alerts. Scrape each node's monitor address under the job name "tidepool".
+# Prometheus alerts, as docs/monitoring.md describes. Scrape each node's monitor address under the job name "tidepool".
 groups:
   - name: tidepool
     rules:
@@ -12,6 +12,23 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No coordinator leads, so jobs are paused. Each one's /readyz says what it waits for."}
+      - alert: TidepoolFleetVanished
+        expr: >-
+          sum(tidepool_agents) < 0.2 * max_over_time(sum(tidepool_agents)[30m:1m])
+          or sum(tidepool_agents) == 0 and max_over_time(sum(tidepool_agents)[24h:5m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Only {{ $value }} agents are left. Look at the gateways, their names in DNS, and the firewall. See `tidepool doctor`."}
+      - alert: TidepoolOverloaded
+        expr: avg_over_time(tidepool_overloaded[10m]) > 0.5 and tidepool_coordinator_leading == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The fleet could answer faster than the leader can count. The limit line of `tidepool doctor` says what helps."}
+      - alert: TidepoolBackupOld
+        expr: min(tidepool_backup_age_seconds) > 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "No backup has been saved for a week. Run `tidepool backup`."}
       - alert: TidepoolHalted
         expr: max(tidepool_halted) == 1
         labels: {severity: critical}

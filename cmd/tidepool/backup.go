@@ -29,6 +29,7 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			_ = pool.NoteBackup(cmd.Context()) // without it, as in a pool of an earlier release, the last backup only seems older
 			return cli.Printf(cmd, map[string]any{"file": args[0], "bytes": size},
 				"wrote %s (%s). It holds every analyst's data: keep it safe.\n", args[0], humanize.IBytes(uint64(size)))
 		})

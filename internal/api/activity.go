@@ -2,29 +2,24 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/wait"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-const (
-	// The leader keeps an hour of samples, in memory. Longer records are for the metrics' collector.
-	sampleEvery = 10 * time.Second
-	maxSamples  = 360
-	// shownOwners is as many of the largest as fit a page.
-	shownOwners = 20
-)
+// shownOwners is as many of the largest as fit a page.
+const shownOwners = 20
 
 // activity is what an operator's page shows beyond the fleet's totals.
 type activity struct {
-	Owners  []ownerActivity `json:"owners"`
-	Samples []sample        `json:"samples"`
+	Owners []ownerActivity `json:"owners"`
+	// Samples are of the day before Now, which is the pool's date.
+	Samples []sample  `json:"samples"`
+	Now     time.Time `json:"now"`
 }
 
 type ownerActivity struct {
@@ -36,59 +31,28 @@ type ownerActivity struct {
 }
 
 type sample struct {
-	Time            time.Time `json:"time"`
-	ShardsPerSecond float64   `json:"shards_per_second"`
-	StoredBytes     uint64    `json:"stored_bytes"`
-
-	computed uint64
-}
-
-// samples are those since this coordinator began to lead.
-type samples struct {
-	mu   sync.Mutex
-	kept []sample
-}
-
-func (s *samples) add(next sample) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.kept) > 0 {
-		last := s.kept[len(s.kept)-1]
-		next.ShardsPerSecond = float64(next.computed-min(last.computed, next.computed)) / next.Time.Sub(last.Time).Seconds()
-	}
-	s.kept = append(s.kept, next)
-	s.kept = s.kept[max(len(s.kept)-maxSamples, 0):]
-}
-
-func (s *samples) clear() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.kept = nil
-}
-
-func (s *server) keepSampling(ctx context.Context) {
-	for wait.For(ctx, sampleEvery) {
-		if next, notLeading := read(s, func(l *ledger.Ledger) (sample, error) { return takeSample(l), nil }); notLeading == nil {
-			s.samples.add(next)
-		} else {
-			s.samples.clear()
-		}
-	}
-}
-
-func takeSample(l *ledger.Ledger) sample {
-	taken := sample{Time: time.Now(), computed: l.JobCounts().Computed}
-	for _, bytes := range l.StoredBytes() {
-		taken.StoredBytes += bytes
-	}
-	return taken
+	Time time.Time `json:"time"`
+	// Seconds is how long before that the rate covers.
+	Seconds         float64 `json:"seconds"`
+	ShardsPerSecond float64 `json:"shards_per_second"`
+	Agents          uint64  `json:"agents"`
+	Slots           uint64  `json:"slots"`
+	BusySlots       uint64  `json:"busy_slots"`
+	StoredBytes     uint64  `json:"stored_bytes"`
 }
 
 func (s *server) getActivity(*call) (any, error) {
 	owners, err := s.owners.get(s, "", s.largestOwners)
-	s.samples.mu.Lock()
-	defer s.samples.mu.Unlock()
-	return activity{owners, append([]sample{}, s.samples.kept...)}, err
+	if err != nil {
+		return nil, err
+	}
+	view := activity{owners, []sample{}, s.node.Date().UTC()}
+	day, err := ledger.ActivityIn(s.node.Replica().Store(), view.Now.Unix())
+	for _, a := range day {
+		seconds := float64(max(a.ElapsedMs, 1)) / 1000
+		view.Samples = append(view.Samples, sample{timeOf(a.Time), seconds, float64(a.AcceptedShards) / seconds, a.Agents, a.Slots, a.BusySlots, a.StoredBytes})
+	}
+	return view, err
 }
 
 func (s *server) largestOwners() ([]ownerActivity, error) {
@@ -109,4 +73,13 @@ func (s *server) largestOwners() ([]ownerActivity, error) {
 		return cmp.Or(b.Slots-a.Slots, b.Workers-a.Workers, cmp.Compare(a.Name, b.Name))
 	})
 	return slices.Clone(owners[:min(len(owners), shownOwners)]), err
+}
+
+// noteBackup is told by the client, since only that knows whether a backup was whole, and is saved.
+func (s *server) noteBackup(c *call) (any, error) {
+	keepsRecord, err := read(s, func(l *ledger.Ledger) (bool, error) { return l.RulesVersion() >= ledger.ActivityRules, nil })
+	if keepsRecord {
+		_, err = s.node.Do(c.Context(), &schema.Command{Op: &schema.Command_NoteBackup{NoteBackup: true}})
+	}
+	return struct{}{}, err
 }

@@ -137,6 +137,7 @@ var routes = []route{
 	{http.MethodPost, "/coordinators/{name}/drain", operators, (*server).drainCoordinator},
 	{http.MethodDelete, "/gateways/{name}", operators, (*server).revokeGateway},
 	{http.MethodGet, "/backup", operators, (*server).getBackup},
+	{http.MethodPut, "/backup/saved", operators, (*server).noteBackup},
 	{http.MethodGet, "/diagnosis", operators | page, (*server).getDiagnosis},
 	{http.MethodGet, "/audit", operators, (*server).getAuditLog},
 }

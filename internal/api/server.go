@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
+	"github.com/tidepool-compute/tidepool/internal/monitor"
 	"github.com/tidepool-compute/tidepool/internal/opinion"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -56,7 +57,6 @@ type server struct {
 	fleet       reused[client.Fleet]
 	workerPages reused[client.WorkerPage]
 	owners      reused[[]ownerActivity]
-	samples     samples
 	reading     *readingRoom
 	spools      spools
 	arrivals    arrivals
@@ -85,7 +85,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 	s.admissions = newAdmissions(s.files)
 	s.reading = newReadingRoom()
 	s.spools.folder, s.spools.limit = options.SpoolFolder, s.spoolBytes
-	go s.keepSampling(ctx)
+	go monitor.KeepRecord(ctx, node)
 	go s.keepTrimming(ctx)
 	go s.keepRescuing(ctx)
 	go s.keepNotingGateways(ctx)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/monitor"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -37,22 +37,9 @@ func (s *server) readFleet() (client.Fleet, error) {
 		}
 		return client.Fleet{
 			Enrolled: enrolled, Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
-			Standings: standings, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
+			Standings: standings, Versions: monitor.Commonest(attached.Versions, maxKinds), Platforms: monitor.Commonest(attached.Platforms, maxKinds),
 		}, err
 	})
-}
-
-func commonest(counts map[string]int) map[string]int {
-	kinds := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
-	kept := map[string]int{}
-	for rank, kind := range kinds {
-		if rank < maxKinds {
-			kept[kind] += counts[kind]
-		} else {
-			kept["other"] += counts[kind]
-		}
-	}
-	return kept
 }
 
 func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) client.Worker {

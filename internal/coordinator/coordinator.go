@@ -74,7 +74,7 @@ type Coordinator struct {
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{links: newLinkHealth(), logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
 	c.revoked.Store(&revokedNames{outdated: make(chan struct{})})
-	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
+	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics()
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
 	shelf, batching := config.Replica.Name, DefaultBatching()
@@ -88,7 +88,7 @@ func Open(config Config) (*Coordinator, error) {
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
-		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
+		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnFrame: c.metrics.observeFrame,
 	})
 	config.Replica.Version, config.Replica.Timeline = schema.Version, c.core.Timeline
 	config.Replica.Claim = func() timeline.Claim { return *c.core.claim.Load() }

@@ -66,6 +66,8 @@ type CoreConfig struct {
 	OnChange func(job uint64)
 	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.
 	OnVotes func(count int, waited time.Duration)
+	// OnFrame, if set, is told how long each frame of a gateway's events has waited.
+	OnFrame func(waited time.Duration)
 	// OnHealth, if set, is called a few times a second while the core leads.
 	OnHealth func(*Health)
 	// OnDamage, if set, is called when a small value must be made again.

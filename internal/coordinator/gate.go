@@ -15,8 +15,8 @@ const (
 // A delayMeter finds how long a gateway's events have waited: in its queue, on the link, and for the lock. The two
 // clocks have nothing in common, so it compares each frame's delay with the least of late. A long way then counts as no wait.
 type delayMeter struct {
-	least, notedAt, behindUntil time.Duration
-	hasLeast                    bool
+	least, last, notedAt, behindUntil time.Duration
+	hasLeast                          bool
 }
 
 func (m *delayMeter) note(now time.Duration, queuedMs uint64) {
@@ -27,7 +27,7 @@ func (m *delayMeter) note(now time.Duration, queuedMs uint64) {
 	if m.least += (now - m.notedAt) / clockDrift; !m.hasLeast || delay < m.least {
 		m.least, m.hasLeast = delay, true
 	}
-	if m.notedAt = now; delay-m.least > longestWait {
+	if m.notedAt, m.last = now, delay-m.least; m.last > longestWait {
 		m.behindUntil = now + behindLingers
 	}
 }

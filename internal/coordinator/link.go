@@ -159,6 +159,9 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 		return
 	}
 	l.delay.note(c.config.Uptime(), frame.QueuedMs)
+	if frame.QueuedMs != 0 && c.config.OnFrame != nil {
+		c.config.OnFrame(l.delay.last)
+	}
 	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {
 		if event.Attach != nil {
 			r.open(l, event, findings[0].handover)

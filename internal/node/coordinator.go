@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/monitor"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -60,7 +61,7 @@ func (s *server) startCoordinator() error {
 		tally.Close()
 		return err
 	}
-	s.registry.MustRegister(c.Collector())
+	s.registry.MustRegister(append(c.Collectors(), monitor.Collector{Coordinator: c})...)
 	s.checks = append(s.checks, func() error { return isReady(c.Replica().Status()) }, func() error {
 		if c.Halted() {
 			return ErrHalted

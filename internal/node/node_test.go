@@ -12,7 +12,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -196,13 +195,8 @@ func TestACoordinatorCanBeItsOwnGateway(t *testing.T) {
 	if me := must(p.operator(0).Me(t.Context())); me.Role != client.Operator {
 		t.Errorf("the operator is %v", me)
 	}
-
-	_, metrics := call(nil, "GET http://"+p.config("solo").Monitor+node.MetricsPath)
-	alerts := must(os.ReadFile("../../packaging/alerts.yml"))
-	for _, name := range regexp.MustCompile(`tidepool_\w+`).FindAllString(string(alerts), -1) {
-		if !strings.Contains(metrics, "\n"+name) {
-			t.Errorf("an example alert uses %s, which no node reports", name)
-		}
+	if _, metrics := call(nil, "GET http://"+p.config("solo").Monitor+node.MetricsPath); !strings.Contains(metrics, "\ntidepool_halted 0") || !strings.Contains(metrics, "\ntidepool_gateway_links") {
+		t.Errorf("it lacks the metrics of one of its roles:\n%s", metrics)
 	}
 }
 

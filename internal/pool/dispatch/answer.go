@@ -174,6 +174,7 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 		return
 	}
 	w := l.task.work
+	d.releases++
 	// All that it held when the trouble began will come back, and counts as once.
 	if last := w.rests[id]; last.releases == 0 || l.sentAt > last.since {
 		w.rests[id] = rest{since: d.now, until: d.now + releaseRest*float64(int(1)<<min(last.releases, maxReleaseDoublings)), releases: last.releases + 1, offers: a.offers}

@@ -12,6 +12,8 @@ type JobCounts struct {
 	// Computed counts the shards that have been accepted since the ledger was loaded, so no rule may read it.
 	// It keeps those of deleted jobs, and leaves out those that a new job takes over.
 	Computed uint64
+	// ComputedSeconds is how long one slot of speed 1 would take to run each of those once.
+	ComputedSeconds float64
 }
 
 // JobCounts returns running totals, which the caller may not change or keep.
@@ -38,6 +40,7 @@ func (c *JobCounts) update(j *Job) {
 	c.Accepted += now.accepted - was.accepted
 	if was.jobs > 0 && now.accepted > was.accepted {
 		c.Computed += now.accepted - was.accepted
+		c.ComputedSeconds += float64(now.accepted-was.accepted) * j.ShardSeconds()
 	}
 	j.counted = now
 }

@@ -44,6 +44,9 @@ const (
 	keptKind  = 'k' // job's serial, page, part
 	rootKind  = 'r' // job's serial, part
 	auditKind = 'l' // log index
+
+	// What commands write, and only the web page reads: see activity.go.
+	activityKind = 'y' // slot
 )
 
 // PartBytes is the size of every chunk of a blob and every part of a value but

@@ -286,6 +286,10 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		if !slices.Contains(l.pool.Gateways, op.NoteGateway) {
 			l.pool.Gateways = append(l.pool.Gateways, op.NoteGateway)
 		}
+	case *schema.Command_NoteActivity:
+		l.noteActivity(op.NoteActivity)
+	case *schema.Command_NoteBackup:
+		l.pool.LastBackup = l.time
 	case *schema.Command_NoteKeys:
 		l.noteKeys(op.NoteKeys)
 	case *schema.Command_Carry:

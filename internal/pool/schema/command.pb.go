@@ -144,6 +144,8 @@ type Command struct {
 	//	*Command_Checked
 	//	*Command_ChecksOff
 	//	*Command_OldestAgent
+	//	*Command_NoteActivity
+	//	*Command_NoteBackup
 	//	*Command_NoteBucket
 	//	*Command_Erased
 	//	*Command_NoteKeys
@@ -740,6 +742,24 @@ func (x *Command) GetOldestAgent() string {
 	return ""
 }
 
+func (x *Command) GetNoteActivity() *Activity {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteActivity); ok {
+			return x.NoteActivity
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNoteBackup() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteBackup); ok {
+			return x.NoteBackup
+		}
+	}
+	return false
+}
+
 func (x *Command) GetNoteBucket() string {
 	if x != nil {
 		if x, ok := x.Op.(*Command_NoteBucket); ok {
@@ -1051,6 +1071,16 @@ type Command_OldestAgent struct {
 	OldestAgent string `protobuf:"bytes,80,opt,name=oldest_agent,json=oldestAgent,proto3,oneof"`
 }
 
+type Command_NoteActivity struct {
+	// From version 7 on, adds to the record of the pool's last day.
+	NoteActivity *Activity `protobuf:"bytes,1700,opt,name=note_activity,json=noteActivity,proto3,oneof"`
+}
+
+type Command_NoteBackup struct {
+	// From version 7 on, sets the pool's last_backup.
+	NoteBackup bool `protobuf:"varint,1701,opt,name=note_backup,json=noteBackup,proto3,oneof"`
+}
+
 type Command_NoteBucket struct {
 	// Sets the pool's bucket.
 	NoteBucket string `protobuf:"bytes,460,opt,name=note_bucket,json=noteBucket,proto3,oneof"`
@@ -1195,6 +1225,10 @@ func (*Command_Checked) isCommand_Op() {}
 func (*Command_ChecksOff) isCommand_Op() {}
 
 func (*Command_OldestAgent) isCommand_Op() {}
+
+func (*Command_NoteActivity) isCommand_Op() {}
+
+func (*Command_NoteBackup) isCommand_Op() {}
 
 func (*Command_NoteBucket) isCommand_Op() {}
 
@@ -4239,7 +4273,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc9\x17\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb0\x18\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4311,7 +4345,10 @@ const file_command_proto_rawDesc = "" +
 	"\achecked\x18\xdc\x01 \x01(\v2\x18.tidepool.schema.CheckedH\x00R\achecked\x12 \n" +
 	"\n" +
 	"checks_off\x18\xdd\x01 \x01(\bH\x00R\tchecksOff\x12#\n" +
-	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12\"\n" +
+	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12A\n" +
+	"\rnote_activity\x18\xa4\r \x01(\v2\x19.tidepool.schema.ActivityH\x00R\fnoteActivity\x12\"\n" +
+	"\vnote_backup\x18\xa5\r \x01(\bH\x00R\n" +
+	"noteBackup\x12\"\n" +
 	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
 	"noteBucket\x122\n" +
 	"\x06erased\x18\xb4\x06 \x01(\v2\x17.tidepool.schema.ErasedH\x00R\x06erased\x12\x1e\n" +
@@ -4622,16 +4659,17 @@ var file_command_proto_goTypes = []any{
 	(*Pack)(nil),           // 47: tidepool.schema.Pack
 	(*Account)(nil),        // 48: tidepool.schema.Account
 	(*Invitation)(nil),     // 49: tidepool.schema.Invitation
-	(*Carried)(nil),        // 50: tidepool.schema.Carried
-	(*Failure)(nil),        // 51: tidepool.schema.Failure
-	(*Object)(nil),         // 52: tidepool.schema.Object
-	(*Subtree)(nil),        // 53: tidepool.schema.Subtree
-	(*Result)(nil),         // 54: tidepool.schema.Result
-	(*Order)(nil),          // 55: tidepool.schema.Order
-	(*Settings)(nil),       // 56: tidepool.schema.Settings
-	(*Set)(nil),            // 57: tidepool.schema.Set
-	(*ArchivedVotes)(nil),  // 58: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),         // 59: tidepool.schema.CheckKind
+	(*Activity)(nil),       // 50: tidepool.schema.Activity
+	(*Carried)(nil),        // 51: tidepool.schema.Carried
+	(*Failure)(nil),        // 52: tidepool.schema.Failure
+	(*Object)(nil),         // 53: tidepool.schema.Object
+	(*Subtree)(nil),        // 54: tidepool.schema.Subtree
+	(*Result)(nil),         // 55: tidepool.schema.Result
+	(*Order)(nil),          // 56: tidepool.schema.Order
+	(*Settings)(nil),       // 57: tidepool.schema.Settings
+	(*Set)(nil),            // 58: tidepool.schema.Set
+	(*ArchivedVotes)(nil),  // 59: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),         // 60: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	2,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -4671,51 +4709,52 @@ var file_command_proto_depIdxs = []int32{
 	41, // 34: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
 	36, // 35: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
 	37, // 36: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	40, // 37: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
-	50, // 38: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	48, // 39: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
-	0,  // 40: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
-	7,  // 41: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	6,  // 42: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	51, // 43: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	11, // 44: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	52, // 45: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	52, // 46: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	52, // 47: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	53, // 48: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	14, // 49: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	11, // 50: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	15, // 51: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	17, // 52: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	53, // 53: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	15, // 54: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	53, // 55: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	54, // 56: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	11, // 57: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	15, // 58: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	51, // 59: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	55, // 60: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	56, // 61: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	57, // 62: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	22, // 63: tidepool.schema.SubmitVariants.forms:type_name -> tidepool.schema.Submit
-	25, // 64: tidepool.schema.SubmitVariants.variants:type_name -> tidepool.schema.Variant
-	26, // 65: tidepool.schema.Variant.args:type_name -> tidepool.schema.Argument
-	29, // 66: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	56, // 67: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	58, // 68: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	59, // 69: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	39, // 70: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	38, // 71: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	7,  // 72: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	52, // 73: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
-	48, // 74: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	47, // 75: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	47, // 76: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	50, // 37: tidepool.schema.Command.note_activity:type_name -> tidepool.schema.Activity
+	40, // 38: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
+	51, // 39: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	48, // 40: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	0,  // 41: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
+	7,  // 42: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	6,  // 43: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	52, // 44: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	11, // 45: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	53, // 46: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	53, // 47: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	53, // 48: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	54, // 49: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	14, // 50: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	11, // 51: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	15, // 52: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	17, // 53: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	54, // 54: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	15, // 55: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	54, // 56: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	55, // 57: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	11, // 58: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	15, // 59: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	52, // 60: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	56, // 61: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	57, // 62: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	58, // 63: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	22, // 64: tidepool.schema.SubmitVariants.forms:type_name -> tidepool.schema.Submit
+	25, // 65: tidepool.schema.SubmitVariants.variants:type_name -> tidepool.schema.Variant
+	26, // 66: tidepool.schema.Variant.args:type_name -> tidepool.schema.Argument
+	29, // 67: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	57, // 68: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	59, // 69: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	60, // 70: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	39, // 71: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	38, // 72: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	7,  // 73: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	53, // 74: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
+	48, // 75: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	47, // 76: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	47, // 77: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4782,6 +4821,8 @@ func file_command_proto_init() {
 		(*Command_Checked)(nil),
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
+		(*Command_NoteActivity)(nil),
+		(*Command_NoteBackup)(nil),
 		(*Command_NoteBucket)(nil),
 		(*Command_Erased)(nil),
 		(*Command_NoteKeys)(nil),
