@@ -1,5 +1,5 @@
 """A pool of three is restored on c1, and only c1 is started. It serves nothing until another has caught up, so its /readyz
-should be 503 with that reason (docs/operating.md#watch). With --control, all three are started."""
+should be 503 with that reason (docs/monitoring.md). With --control, all three are started."""
 import shutil
 import time
 

@@ -151,7 +151,7 @@ func (c Collector) collectJobs(s *samples) {
 		if j.Settings().Paused {
 			return true
 		}
-		unconfirmed += float64(j.Screened() - min(j.Done(), j.Screened()))
+		unconfirmed += float64(d.Unconfirmed(j.ID()))
 		if d.Waiting(j.ID()) != "" {
 			waiting++
 		}

@@ -161,7 +161,7 @@ func TestAnAlertTellsOfALeaderThatCannotKeepUp(t *testing.T) {
 	leader := p.Nodes[slices.IndexFunc(p.Nodes, func(n launch.Node) bool { return n.Role == launch.Coordinator })].PID
 	pooltest.Eventually(t, "the alert fired", func() bool { // the leader's host leaves it little time
 		must(0, syscall.Kill(leader, syscall.SIGSTOP))
-		time.Sleep(1300 * time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
 		must(0, syscall.Kill(leader, syscall.SIGCONT))
 		time.Sleep(300 * time.Millisecond)
 		return len(prom.query("count_over_time("+firing("TidepoolOverloaded")+"[1h])")) > 0

@@ -47,3 +47,11 @@ func (d *Dispatcher) Gauges() Gauges {
 	}
 	return g
 }
+
+// Unconfirmed returns how many of a job's shards have a vote, and wait for another.
+func (d *Dispatcher) Unconfirmed(job uint64) int64 {
+	if w := d.workByID[job]; w != nil {
+		return w.unconfirmed
+	}
+	return 0
+}
