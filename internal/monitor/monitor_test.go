@@ -72,7 +72,10 @@ func (p testPool) submit(shards uint64) string {
 
 func (p testPool) scrape() (all string) {
 	for _, n := range p.Nodes {
-		response := must(http.Get("http://" + n.Monitor + node.MetricsPath))
+		response, err := http.Get("http://" + n.Monitor + node.MetricsPath)
+		if err != nil {
+			p.t.Fatal(err)
+		}
 		all += string(must(io.ReadAll(response.Body)))
 		response.Body.Close()
 	}
