@@ -73,13 +73,13 @@ func (d *Dispatcher) readLedger(w *work) {
 		if p.Settled() {
 			continue
 		}
-		if !w.job.Sealed() { // a sealed job's other blocks are in its archive
+		if w.job.Running() { // a sealed job's other blocks are in its archive, and a failed one runs no more
 			for g := range gapsIn(p) {
 				w.uncut.add(g)
 			}
 		}
 		for b := range p.Blocks() {
-			if !b.Settled() {
+			if !b.Settled() && d.ledger.IsWorthRunning(b) {
 				w.backlog.add(b.Span())
 			}
 		}
@@ -121,7 +121,7 @@ func (d *Dispatcher) admitBacklog(w *work, most int) {
 		if t == nil {
 			continue
 		}
-		if w.job.Sealed() {
+		if !w.job.Running() {
 			d.closeIfAllHeard(t) // or it would queue behind all that have a waiver
 		}
 		d.supply(t)
@@ -135,7 +135,7 @@ func (d *Dispatcher) reopen(w *work, span reduce.Block) *task {
 		return nil
 	}
 	b := w.job.Block(span)
-	if !b.Exists() || b.Settled() {
+	if !b.Exists() || b.Settled() || !d.ledger.IsWorthRunning(b) {
 		return nil
 	}
 	t := d.addTask(w, span)

@@ -92,12 +92,12 @@ func (d *Dispatcher) checkCuts(w *work) error {
 	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.start, b.start) })
 	var next uint64
 	for _, g := range gaps {
-		if g.start < next || g.start > next && !w.job.Sealed() {
+		if g.start < next || g.start > next && w.job.Running() {
 			break
 		}
 		next = g.end
 	}
-	if next != w.job.Contract().Shards && !w.job.Sealed() || uncut != 0 {
+	if next != w.job.Contract().Shards && w.job.Running() || uncut != 0 {
 		return fmt.Errorf("job %d is miscut at shard %d: %v", w.id, next, gaps)
 	}
 	return nil

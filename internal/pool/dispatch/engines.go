@@ -56,7 +56,7 @@ func (t *task) followTrial(before quorum.Engine) {
 	}
 }
 
-// beginAfresh is for a running job that has come to distrust an engine. Most of its leases are of no more
+// beginAfresh is for a job that has come to distrust an engine. Most of its leases are of no more
 // use, and most of its costs were measured on that engine.
 func (d *Dispatcher) beginAfresh(w *work) {
 	d.dropWork(w)

@@ -34,7 +34,7 @@ func (d *Dispatcher) fundReopening(works []*work, elapsed float64) {
 	r.open = d.total.rechecks
 	for _, w := range works {
 		share := min(w.analyst.Fraction(), mostOfOneJob)
-		if w.job.Sealed() {
+		if !w.job.Running() {
 			share = 0
 		}
 		if w.lender != nil && !w.lender.retired {
@@ -51,7 +51,7 @@ func (d *Dispatcher) hasRoomToReopen(w *work) bool {
 		return false
 	case q.credit > 0:
 		return true
-	case !w.job.Sealed():
+	case w.job.Running():
 		return !d.anyUncut || !d.othersHaveFreshWork(w)
 	case d.total.busy > 0:
 		return d.rechecking.credit > 0
@@ -79,7 +79,7 @@ func (d *Dispatcher) countAsReopened(t *task) {
 	if t.Waived() || t.place < 0 {
 		return
 	}
-	q, sealed := &t.work.backlog, t.work.job.Sealed()
+	q, ended := &t.work.backlog, t.work.job.Sealed()
 	t.fromBacklog, q.open = true, q.open+1
 	if t.waiting {
 		return
@@ -87,10 +87,10 @@ func (d *Dispatcher) countAsReopened(t *task) {
 	switch work := cmp.Or(t.seconds(), d.lastCost) * float64(t.missing); {
 	case q.credit > 0:
 		q.credit -= work
-	case sealed && d.total.busy > 0:
+	case ended && d.total.busy > 0:
 		d.rechecking.credit -= work
 	}
-	if sealed {
+	if ended {
 		d.rechecking.open++
 	}
 }

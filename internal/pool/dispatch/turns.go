@@ -22,12 +22,12 @@ const (
 
 // canWait reports whether a job without a work needs none until its turn comes.
 func (d *Dispatcher) canWait(j *ledger.Job) bool {
-	return j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID())
+	return !j.Running() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID())
 }
 
 // joinLine is for a job that has so many shards to cut.
 func (d *Dispatcher) joinLine(j *ledger.Job, r rank, shards uint64) {
-	if j.Sealed() {
+	if !j.Running() {
 		d.rechecksQueued++
 		d.stir(d.queue.join(j, kind{recheckLine: 1 + j.ID()%recheckLines}, rank{serial: d.rechecksQueued}, 0))
 		return

@@ -85,6 +85,8 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 	if j.Sealed() && counter.RulesVersion() >= 6 {
 		isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First])
 		trial.Sealed, trial.TriesChallenges = cmp.Or(b.Trial.GetContradiction().GetSealed(), b.Winner), isChallenged && !isUpheldByArbiter
+	} else if counter.RulesVersion() >= 7 && len(b.Answers) > 1 && j.AvoidedEngines() == 0 && !t.Vouched && restsOnAPair(b, votes) {
+		trial.Sealed, trial.TriesChallenges = b.Winner, true
 	}
 	for i, v := range b.Votes {
 		trial.Votes[i].Worker, trial.Votes[i].Engine = v.Worker, v.Engine
@@ -107,6 +109,14 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 		}
 	}
 	return trial.Try(leading)
+}
+
+// restsOnAPair reports that the block has been settled, on an answer for which the votes of two owners still stand. Such an answer is
+// defended as a seal is: an engine can begin to miscompile before a screened job gets its last votes, and would outvote its own earlier ones.
+func restsOnAPair(b *block, votes []quorum.Vote) bool {
+	backs := func(v quorum.Vote) bool { return !v.Void && v.Answer+1 == b.Winner }
+	first := slices.IndexFunc(votes, backs)
+	return first >= 0 && slices.ContainsFunc(votes, func(v quorum.Vote) bool { return backs(v) && v.Owner != votes[first].Owner })
 }
 
 // answerToTry returns one that at least two owners have given. A lone vouched vote leads however many volunteers agree on another.
