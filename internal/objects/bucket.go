@@ -41,6 +41,8 @@ type Bucket struct {
 	restoring uint64
 	// silencePatience is how long a listing or a read may bring nothing.
 	silencePatience time.Duration
+	// hedging is full while a second try at a write runs.
+	hedging chan struct{}
 }
 
 const defaultRegion = "us-east-1"
@@ -54,7 +56,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("the bucket needs an access_key and a secret_key")
 	}
-	b := &Bucket{epoch: func() uint64 { return 0 }, silencePatience: 3 * transferPatience}
+	b := &Bucket{epoch: func() uint64 { return 0 }, silencePatience: 3 * transferPatience, hedging: make(chan struct{}, 1)}
 	b.bucket, b.prefix, _ = strings.Cut(strings.Trim(at.Path, "/"), "/")
 	const idleConnections, tries = 256, 3
 	transport, err := minio.DefaultTransport(at.Scheme == "https")
@@ -110,7 +112,8 @@ func (b *Bucket) root() string { return strings.TrimSuffix(path.Join(b.prefix, "
 
 // Write implements [Shelf].
 func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
-	return b.put(ctx, b.folder()+name.String(), data)
+	key := b.folder() + name.String()
+	return b.writeHedged(ctx, name.Size, func(ctx context.Context) error { return b.put(ctx, key, data) })
 }
 
 // WritePatiently tries again with more time for as long as that may help. It is for a restore, which nothing repeats.

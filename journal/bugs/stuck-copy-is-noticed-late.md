@@ -1,6 +1,6 @@
 # Stuck copy is noticed late
 
-Part of this bug is open. It is what [hangs-are-noticed-late](hangs-are-noticed-late.md) left.
+This bug is fixed. It is what [hangs-are-noticed-late](hangs-are-noticed-late.md) left.
 
 **Found by** a reviewer, a model, in reading [an earlier record](distant-bucket-never-seals.md).
 
@@ -12,6 +12,6 @@ Part of this bug is open. It is what [hangs-are-noticed-late](hangs-are-noticed-
 
 **Cost.** Each copy between servers has one more short message.
 
-**What stays.** A bucket tells nothing, and nor does a coordinator of 0.6.0. The kernel's count of unsent bytes would not do: a proxy may take a whole object at once and pass it on slowly, which looks just like a hang. A shorter limit would bring back [the earlier bug](distant-bucket-never-seals.md).
+**A bucket** tells nothing. The kernel's count of unsent bytes would not do: a proxy may take a whole object at once and pass it on slowly, which looks just like a hang. A shorter limit would bring back [the earlier bug](distant-bucket-never-seals.md). So a write to a bucket is not cut off. After 30 s, and a second for each MiB, another try runs beside it, and whichever ends first counts (`hedge.go`). Only one such try runs at a time, so a slow link carries at most one write more.
 
-**Tests.** `TestACopyHasAllItsTimeOnlyWhileItMoves`, in `internal/objects`. `TestKnownBug_stuck_copy_is_noticed_late` fails on a write to a bucket.
+**Tests.** `TestACopyHasAllItsTimeOnlyWhileItMoves`, in `internal/objects`. `TestAWriteThatHangsIsOvertakenAndASlowOneIsNotCutOff` replaces a test in which every write hung, and which asked for an early error. That cannot be told from a slow link, and would not have ended the job.
