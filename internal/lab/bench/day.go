@@ -116,7 +116,11 @@ func (d day) watch(ctx context.Context) error {
 }
 
 func (d day) sealSweeps(ctx context.Context) error {
+	began := time.Now()
 	unstopped, err := d.stopSweeps(ctx)
+	if err == nil {
+		d.note("seconds to stop and seal the sweeps", time.Since(began).Seconds())
+	}
 	d.note("sweeps that could not be stopped, and are not checked", float64(unstopped))
 	return err
 }

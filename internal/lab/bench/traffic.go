@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -119,7 +121,10 @@ func (t *traffic) storePast(ctx context.Context) error {
 	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pastAtOnce)
+	bar := cli.NewProgress(t.rig.setup.Progress, "past jobs sent")
+	defer bar.Close()
 	for i := 0; i < t.scenario.StoredJobs && ctx.Err() == nil; i++ {
+		bar.Set(uint64(i), uint64(t.scenario.StoredJobs), "")
 		group.Go(func() error {
 			job := t.scenario.job(fmt.Sprint("past-", i), 1)
 			job.Sums = kernels.SmallValue
@@ -229,10 +234,7 @@ func (t *traffic) sweeps(ctx context.Context) (all [sweepers][]client.Variant, e
 	var group errgroup.Group
 	for sweep := range all {
 		group.Go(func() (err error) {
-			all[sweep], err = insist(ctx, func() ([]client.Variant, error) {
-				variants, _, err := t.analysts[sweep].Sweep(ctx, sweepID)
-				return variants, err
-			})
+			all[sweep], err = t.variantsOf(ctx, sweep)
 			return err
 		})
 	}
@@ -256,16 +258,35 @@ func (t *traffic) stopSweeps(ctx context.Context) (unstopped int64, err error) {
 				refused.Add(1)
 				fmt.Fprintf(t.rig.setup.Progress, "sweep %d cannot be stopped, and is NOT CHECKED: %v\n", sweep, err)
 			}
-			for _, v := range variants {
-				ended, err := analyst.Wait(ctx, v.ID, nil)
-				if err := cmp.Or(err, ended.Err()); err != nil {
-					return err
-				}
-				t.keepForCheck(t.variant(sweep, v.Number, ended.Shards), ended)
-			}
-			return nil
+			return t.awaitVariants(ctx, sweep, variants)
 		})
 	}
 	err = group.Wait()
 	return refused.Load(), err
+}
+
+// awaitVariants asks for the whole sweep, since a request for each variant takes a busy pool minutes.
+func (t *traffic) awaitVariants(ctx context.Context, sweep int, variants []client.Variant) (err error) {
+	for slices.ContainsFunc(variants, func(v client.Variant) bool { return !v.State.Ended() }) {
+		if err := sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		if variants, err = t.variantsOf(ctx, sweep); err != nil {
+			return err
+		}
+	}
+	for _, v := range variants {
+		if err := v.Err(); err != nil {
+			return err
+		}
+		t.keepForCheck(t.variant(sweep, v.Number, v.Shards), v.Job)
+	}
+	return nil
+}
+
+func (t *traffic) variantsOf(ctx context.Context, sweep int) ([]client.Variant, error) {
+	return insist(ctx, func() ([]client.Variant, error) {
+		variants, _, err := t.analysts[sweep].Sweep(ctx, sweepID)
+		return variants, err
+	})
 }
