@@ -106,8 +106,11 @@ func RoomFor(c *contract.Contract, concatBytes float64) uint64 {
 
 // MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together, at any [LeastLevel].
 // It leaves out concat outputs, whose size no contract shows.
-func MaxKeptBytes(c *contract.Contract) uint64 {
-	level := KeptLevel(c, c.Shards)
+func MaxKeptBytes(c *contract.Contract) uint64 { return LeastLevel(0).MaxKeptBytes(c) }
+
+// MaxKeptBytes is the same bound for a job of this level.
+func (least LeastLevel) MaxKeptBytes(c *contract.Contract) uint64 {
+	level := least.KeptLevel(c, c.Shards)
 	bytes := c.Shards>>level*MaxFixedBytes(c, level) + MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
 	for edge := range level {
 		bytes += (c.Shards >> edge & 1) * MaxFixedBytes(c, edge)

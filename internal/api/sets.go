@@ -212,7 +212,7 @@ func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
 			if !cut.Rerun.Unfinished() {
 				terms := *cut.Rerun.Contract()
 				terms.Shards = cut.Shards
-				reruns.Add(room.NeedOf(&terms, cut.Rerun.Order()))
+				reruns.Add(l.NeedOfNew(&terms, cut.Rerun.Order()))
 			}
 		}
 		if reruns.Jobs > 0 {

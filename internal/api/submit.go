@@ -193,7 +193,7 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 		return nil, err
 	}
 	var request room.Request
-	request.Add(room.NeedOf(terms, order))
+	request.Add(l.NeedOfNew(terms, order))
 	return s.bookJobs(l, order.Analyst, request)
 }
 

@@ -108,13 +108,13 @@ func (s *server) letVariantsIn(c *call, request *schema.SubmitVariants) (release
 	if err != nil {
 		return nil, err
 	}
-	places, needs := make([]string, len(all.Variants)), make([]room.Need, len(all.Variants))
+	contracts, orders := make([]*contract.Contract, len(all.Variants)), make([]*schema.Order, len(all.Variants))
 	for i := range all.Variants {
 		terms, submit := all.At(i)
 		if err := cmp.Or(terms.Validate(), checkSettings(submit.Settings)); err != nil {
 			return nil, invalid("variant %d: %v", i+1, err)
 		}
-		places[i], needs[i] = submit.Order.Place, room.NeedOf(terms, submit.Order)
+		contracts[i], orders[i] = terms, submit.Order
 	}
 	for _, form := range request.Forms {
 		err := s.check(func(l *ledger.Ledger) error {
@@ -139,9 +139,9 @@ func (s *server) letVariantsIn(c *call, request *schema.SubmitVariants) (release
 			return refuse(http.StatusNotFound, "you have no sweep %.40q", c.PathValue("job"))
 		}
 		var lacking room.Request
-		for i, place := range places {
-			if !set.Fills(place) {
-				lacking.Add(needs[i])
+		for i, order := range orders {
+			if !set.Fills(order.Place) {
+				lacking.Add(l.NeedOfNew(contracts[i], order))
 			}
 		}
 		if lacking.Jobs > 0 {

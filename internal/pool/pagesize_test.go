@@ -6,6 +6,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func TestOnlyNewJobsOfLightShortShardsGetLargePages(t *testing.T) {
@@ -36,10 +37,15 @@ func TestOnlyNewJobsOfLightShortShardsGetLargePages(t *testing.T) {
 		c := contract.Contract{Kernel: testKernel, Shards: test.shards, MemoryBytes: contract.PageBytes, Outputs: []contract.Output{test.output}}
 		order.Id, order.Analyst, order.Contract, order.SubmittedKernel = 1, "ana", c.Encode(), testKernel[:]
 		r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
+		asked := r.ledger.NeedOfNew(&c, order)
 		r.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
 		if r.reload(); r.ledger.Job(1).Pages() != test.pages {
 			t.Errorf("%s: the job has %d pages, not %d", name, r.ledger.Job(1).Pages(), test.pages)
+		}
+		values := uint64(test.pages+1) * reduce.MaxFixedBytes(&c, 0)
+		if need := r.ledger.Job(1).Need(); need != asked || need.Rows == 0 && (need.Result < values || need.Result > 2*values) {
+			t.Errorf("%s: it books %+v and was asked for %+v, though its pages and root take %d bytes", name, need, asked, values)
 		}
 	}
 }

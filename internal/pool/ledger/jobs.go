@@ -146,7 +146,7 @@ func (book *jobBook) holdJob(j *Job) {
 		book.remembered = append(book.remembered, j)
 	}
 	if j.Open() {
-		book.open, j.need = append(book.open, j), room.NeedOf(j.contract, j.record.Order)
+		book.open, j.need = append(book.open, j), room.NeedOf(j.contract, j.record.Order, j.LeastLevel())
 		book.linkSources(j)
 		if !j.Running() {
 			book.endedOpen = append(book.endedOpen, j)

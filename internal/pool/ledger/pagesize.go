@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -36,6 +37,11 @@ func (book *jobBook) leastLevelFor(c *contract.Contract, order *schema.Order) re
 		return 0
 	}
 	return reduce.LeastLevel(min(bits.Len64(max(c.Shards/book.rules.FewestPages, 1))-1, highestLeastLevel))
+}
+
+// NeedOfNew returns the room that a job would book, were it submitted now.
+func (book *jobBook) NeedOfNew(c *contract.Contract, order *schema.Order) room.Need {
+	return room.NeedOf(c, order, book.leastLevelFor(c, order))
 }
 
 // LeastLevel says, with the job's contract, which pages it has.

@@ -29,7 +29,7 @@ func (j *Job) clearTotals() {
 }
 
 func (l *Ledger) relistOpen(j *Job) {
-	j.need = room.NeedOf(j.contract, j.record.Order)
+	j.need = room.NeedOf(j.contract, j.record.Order, j.LeastLevel())
 	l.remembered, l.open = enlist(l.remembered, j), enlist(l.open, j)
 	l.linkSources(j)
 	l.inheritFaults(j)

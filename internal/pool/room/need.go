@@ -40,12 +40,12 @@ type Need struct {
 // variantBytes bounds the order of such a job.
 const variantBytes = 8 << 10
 
-// NeedOf goes by a job's contract, and by what its order declares of outputs whose size no contract shows.
-func NeedOf(c *contract.Contract, order *schema.Order) Need {
-	result := reduce.RoomFor(c, order.ConcatBytes)
-	rows := (result - reduce.MaxKeptBytes(c)) / keptCopies
+// NeedOf goes by a job's contract and the size of its pages, and by what its order declares of outputs whose size no contract shows.
+func NeedOf(c *contract.Contract, order *schema.Order, least reduce.LeastLevel) Need {
+	rows := (reduce.RoomFor(c, order.ConcatBytes) - reduce.MaxKeptBytes(c)) / keptCopies
+	result := least.MaxKeptBytes(c) + keptCopies*rows
 	// A page that is added up in order has at most one unpaired subtree of each level.
-	unpaired := uint64(reduce.KeptLevel(c, c.Shards))
+	unpaired := uint64(least.KeptLevel(c, c.Shards))
 	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
 	files := uint64(min(order.FileBytes, float64(c.FileBytes())) * float64(c.Shards))
 	return Need{
