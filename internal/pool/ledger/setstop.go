@@ -334,6 +334,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 
 	l.closeSet(s)
 	seed := request.Seed
+	isSeed := func(id uint64) bool { return id == seed } // which is free, so the store need not be asked again
 	for _, cut := range cuts {
 		seed = l.freeIDAfter(seed)
 		// The reviews of one member can catch a voter, and so end another. Its step is then refused, and it is left as it is.
@@ -345,7 +346,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 			}
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
-			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: cut.Shards, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
+			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: cut.Shards, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, isSeed, atOnce)
 			if shorter := l.Job(cut.Stopped.StoppedAs()); shorter != nil && !cut.Earlier && l.RulesVersion() >= termsRules {
 				l.takePlace(shorter) // even if its work is that of an earlier run's extension
 			}

@@ -29,14 +29,14 @@ func (j *Job) ValueSerial() uint64 { return cmp.Or(j.record.ValueSerial, j.recor
 func (j *Job) firstID() uint64 { return cmp.Or(j.record.FirstId, j.ID()) }
 
 func (l *Ledger) stop(j *Job, request *schema.Stop) error {
-	return l.stopBy(j, request, func(move func()) {
+	return l.stopBy(j, request, l.isFreeID, func(move func()) {
 		j.page(j.Pages() - 1) // or a view might make more meanwhile
 		l.aside(move)
 	})
 }
 
 // stopBy leaves it to do how the slow part is run.
-func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) error {
+func (l *Ledger) stopBy(j *Job, request *schema.Stop, isFreeID func(uint64) bool, do func(move func())) error {
 	name := JobName(j.ID())
 	if shorter := l.Job(j.StoppedAs()); shorter != nil {
 		if shorter.Deleted() || request.Shards != 0 && request.Shards != shorter.contract.Shards {
@@ -55,7 +55,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 	case shards == j.contract.Shards:
 		l.outcome.Job = j.ID()
 		return l.configure(j, &schema.Configure{Fields: []string{"paused"}}) // there is nothing to cut, so it only has to end
-	case !l.isFreeID(request.NewId):
+	case !isFreeID(request.NewId):
 		return refuse("a job needs a new id")
 	}
 	if err := l.checkStranded(j); err != nil {
