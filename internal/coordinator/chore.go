@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -18,6 +19,7 @@ type Chore struct {
 	verdict keeper.Verdict
 	// turns has the gateways that still ship parcels for it, and to how many of the keepers that are asked first.
 	turns          map[uint64]int
+	began          time.Duration
 	hasLeftAKeeper bool
 	// finish gets the outcomes of the task's first plans. It must propose at once whatever names a new object.
 	finish func([]keeper.Agreed)

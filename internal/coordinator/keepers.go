@@ -48,15 +48,18 @@ type keepers struct {
 	// chores counts those that are under way.
 	chores int
 	// shipping counts the chores that each gateway ships parcels for.
-	shipping  map[uint64]int
-	slowUntil map[way]time.Duration
+	shipping map[uint64]int
+	// shippedBytes has what each has lately shipped, as it stood at fadedAt and since.
+	shippedBytes map[uint64]uint64
+	fadedAt      time.Duration
+	slowUntil    map[way]time.Duration
 	// committed is as of the last review.
 	committed uint64
 }
 
 func newKeepers() keepers {
 	type times = map[string]time.Duration
-	return keepers{tasks: map[string]int{}, shipping: map[uint64]int{}, slowUntil: map[way]time.Duration{}, shunnedUntil: times{}, nextFault: times{}, lagsUntil: times{}}
+	return keepers{tasks: map[string]int{}, shipping: map[uint64]int{}, shippedBytes: map[uint64]uint64{}, slowUntil: map[way]time.Duration{}, shunnedUntil: times{}, nextFault: times{}, lagsUntil: times{}}
 }
 
 // book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.
@@ -111,6 +114,7 @@ func (a *addedKeepers) up(now time.Time) map[string]keeper.Greeting {
 // reviewKeepers has blocks cut large enough for the keepers to keep up. It takes all coordinators to be like this one.
 func (r *keeperPool) reviewKeepers() {
 	r.noteWhoLags()
+	r.keepers.fadeShipped(r.config.Uptime())
 	maps.DeleteFunc(r.keepers.slowUntil, func(_ way, until time.Duration) bool { return until <= r.config.Uptime() })
 	cores := r.config.Cores * len(r.members)
 	for _, greeting := range r.added.up(r.config.Date()) {

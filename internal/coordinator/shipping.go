@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/peer"
@@ -10,11 +12,35 @@ import (
 
 // shippingAtOnce bounds the chores that one gateway ships parcels for. Each has at most two keepers, so that over
 // a link of 50 KB/s a shipment still moves at 3 KB/s, and can be told from one that stands.
-const shippingAtOnce = 8
+// A turn also lasts for as long as the leader takes to hear that it is over. So a gateway gets one for each
+// bytesPerTurn that it has lately shipped, up to mostShipping, or a busy leader would leave a fast link idle.
+const shippingAtOnce, mostShipping, bytesPerTurn = 8, 48, 256 << 10
+
+// Only a chore that ends within briskChore shows that its gateways' links are fast.
+const briskChore = 5 * time.Second
+
+// shippingTurns returns how many a gateway may have.
+func (k *keepers) shippingTurns(gateway uint64) int {
+	return int(min(max(k.shippedBytes[gateway]/bytesPerTurn, shippingAtOnce), mostShipping))
+}
+
+// fadeShipped halves what gateways have lately shipped, in each second.
+func (k *keepers) fadeShipped(now time.Duration) {
+	if now < k.fadedAt+time.Second {
+		return
+	}
+	k.fadedAt = now
+	for gateway := range k.shippedBytes {
+		k.shippedBytes[gateway] /= 2
+	}
+	maps.DeleteFunc(k.shippedBytes, func(_, bytes uint64) bool { return bytes == 0 })
+}
 
 // mayShip reports whether each gateway that has parcels of some gatherings has a turn free.
 func (r *keeperPool) mayShip(gatherings ...*gathering) bool {
-	isBusy := func(p keeper.Parcel) bool { return p.Data == nil && r.keepers.shipping[p.Gateway] >= shippingAtOnce }
+	isBusy := func(p keeper.Parcel) bool {
+		return p.Data == nil && r.keepers.shipping[p.Gateway] >= r.keepers.shippingTurns(p.Gateway)
+	}
 	for _, g := range gatherings {
 		for _, v := range g.values {
 			if slices.ContainsFunc(v.parcels, isBusy) {
@@ -26,7 +52,7 @@ func (r *keeperPool) mayShip(gatherings ...*gathering) bool {
 }
 
 func (r *keeperPool) takeTurns(chore *Chore) {
-	chore.turns = map[uint64]int{}
+	chore.turns, chore.began = map[uint64]int{}, r.config.Uptime()
 	for gateway := range chore.task.Shipments() {
 		r.keepers.shipping[gateway]++
 		chore.turns[gateway] = len(chore.panel.Pick(chore.task.Product, 0))
@@ -48,6 +74,12 @@ func (c *Chore) hear(news peer.News) {
 func (r *keeperPool) endTurns(chore *Chore) {
 	for gateway := range chore.turns {
 		r.endTurn(chore, gateway)
+	}
+	if r.config.Uptime() > chore.began+briskChore || len(chore.verdict.Plans) == 0 || chore.verdict.Plans[0].Err() != nil {
+		return
+	}
+	for parcel := range chore.task.Shipped() {
+		r.keepers.shippedBytes[parcel.Gateway] += uint64(parcel.Length)
 	}
 }
 

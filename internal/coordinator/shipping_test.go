@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -41,6 +42,26 @@ func TestAGatewayShipsForOnlyAFewChoresAtOnce(t *testing.T) {
 	}
 	if work(); len(shipping) != shippingAtOnce+1 {
 		t.Errorf("%d chores began once one had its parcels", len(shipping)-shippingAtOnce)
+	}
+
+	// A large shipment earns more turns only if it was quick, and only for a while.
+	keepers, gateway := &m.core.reign.keepers, m.link.number
+	for i, test := range []struct {
+		took  time.Duration
+		plans []keeper.Agreed
+		turns int
+	}{{time.Minute, []keeper.Agreed{{}}, shippingAtOnce}, {0, keeper.Failed(keeper.ErrNotShipped), shippingAtOnce}, {0, []keeper.Agreed{{}}, mostShipping}} {
+		chore := shipping[2+i]
+		chore.began, chore.verdict.Plans, chore.task.Plans[0].Sent[0].Parcels[0].Length = m.now-test.took, test.plans, 64<<20
+		if m.core.reign.endTurns(chore); keepers.shippingTurns(gateway) != test.turns {
+			t.Errorf("after shipment %d the gateway has %d turns, not %d", i, keepers.shippingTurns(gateway), test.turns)
+		}
+	}
+	if work(); len(shipping) < 2*shippingAtOnce+1 {
+		t.Errorf("only %d chores have begun on a fast link", len(shipping))
+	}
+	if work(); keepers.shippingTurns(gateway) != shippingAtOnce {
+		t.Errorf("ten seconds later it still has %d turns", keepers.shippingTurns(gateway))
 	}
 }
 

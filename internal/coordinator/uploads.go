@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -98,7 +99,7 @@ func (r *valueFetcher) takePiece(now time.Duration, s *session, piece *wire.Piec
 	default:
 		v.size, v.holder.heard = piece.Size, now
 		v.add(parcel)
-		r.continueUpload(now, s, v)
+		r.continueUpload(now, s, v, piece.AskedAgoUs)
 		return
 	}
 	r.dropParcels(parcel)
@@ -116,7 +117,7 @@ func (u *upload) add(parcel keeper.Parcel) {
 	u.have = uint64(parcel.Offset + parcel.Length)
 }
 
-func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValue) {
+func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValue, askedAgoUs uint64) {
 	switch {
 	case v.whole():
 		if sealer := r.sealerOf[v.vote.Job]; sealer != nil {
@@ -127,8 +128,9 @@ func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValu
 	case v.have >= v.askedTo:
 		const mostGrowth = 4
 		took, last := float64(now-v.askedAt+1), float64(s.window)
-		s.window = max(leastWindow, min(uint64(min(mostGrowth, float64(windowTime)/took)*last), mostWindow))
-		v.holder.windowTakes = min(time.Duration(took*float64(s.window)/last), promisePatience)
+		sending := min(took, cmp.Or(float64(askedAgoUs)*float64(time.Microsecond), took)) // the rest was spent in the servers' queues
+		s.window = max(leastWindow, min(uint64(min(mostGrowth, float64(windowTime)/sending)*last), mostWindow))
+		v.holder.windowTakes = min(time.Duration(took-sending+sending*float64(s.window)/last), promisePatience)
 		r.askForWindow(now, v.holder)
 	}
 }

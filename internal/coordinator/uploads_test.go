@@ -43,6 +43,9 @@ type mapsRig struct {
 	delays func(lease *wire.Lease) bool
 	later  map[uint64][]*wire.Lease
 
+	// askedAgoUs is what the gateway says of each piece.
+	askedAgoUs uint64
+
 	uploadedBytes, uploads, puts int
 }
 
@@ -152,7 +155,7 @@ func (m *mapsRig) sendWindow(session uint64, ack *wire.Ack) {
 	if m.uploadedBytes += len(data); ack.Offset == 0 {
 		m.uploads++
 	}
-	m.send(&wire.Event{Session: session, Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: ack.Offset, Data: data}}})
+	m.send(&wire.Event{Session: session, Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: ack.Offset, Data: data, AskedAgoUs: m.askedAgoUs}}})
 }
 
 // step has every session do what it was told, and checks that every value which the ledger counts on is there.
@@ -319,6 +322,24 @@ func TestAnUploadGoesOnFromWhereItsConnectionBroke(t *testing.T) {
 	m.reply(9, held.answer)
 	if m.wantSealedRight(); m.uploadedBytes != len(held.packed) {
 		t.Errorf("%d bytes were sent for a value of %d", m.uploadedBytes, len(held.packed))
+	}
+}
+
+func TestAWindowFollowsTheAgentsLinkAndNotTheLeadersQueue(t *testing.T) {
+	t.Parallel()
+	const slowUs, fastUs, unsaid = 900_000, 1000, 0
+	for askedAgoUs, grows := range map[uint64]bool{slowUs: false, fastUs: true, unsaid: false} {
+		m := newMapsRig(t, 1, 1, 2, 3)
+		holder, ask := m.firstWindow()
+		m.sessions, m.askedAgoUs = nil, askedAgoUs
+		for range 2 {
+			m.pass(time.Second)
+			m.sendWindow(holder, ask)
+			ask = m.inbox(holder).Acks[0]
+		}
+		if ask.Length > leastWindow != grows {
+			t.Errorf("after windows that took the agent %d µs, the next has %d bytes", askedAgoUs, ask.Length)
+		}
 	}
 }
 

@@ -155,6 +155,7 @@ func (g *Gateway) pass(s *session, event *wire.Event, cost int) (debt time.Durat
 		delete(s.held, block.Key())
 	}
 	g.noteAnswers(s, event.Answers)
+	s.timePieces(event.Pieces)
 	// The next Welcome makes the agent send them again.
 	if g.leader == nil || s.welcomedBy != g.leader {
 		event.Answers, event.Progress, event.Pieces = nil, nil, nil

@@ -25,6 +25,9 @@ func TestTheLeaderHearsALargeValuesSizeAndAKeeperGetsItsBytes(t *testing.T) {
 	if piece.Data != nil || int(piece.ParcelBytes) != len(j.value) {
 		t.Fatalf("the leader got %d bytes, and heard of %d", len(piece.Data), piece.ParcelBytes)
 	}
+	if piece.AskedAgoUs == 0 {
+		t.Error("the leader cannot tell how long the agent took")
+	}
 
 	shipped := make(chan []byte)
 	keeper := serveTLS(t, listen(), must(r.authority.NewIdentity(pki.Keeper, "k1")).MutualTLS(), http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {

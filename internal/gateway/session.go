@@ -46,6 +46,7 @@ type session struct {
 	jobs                     map[uint64]*job // those that it has been sent
 	allowance                allowance
 	downloads                int
+	askedAt                  time.Duration // for a window of a value
 }
 
 type heldLease struct {
@@ -173,6 +174,16 @@ func (s *session) noteAck(ack *wire.Ack) {
 		delete(s.held, ack.Block.Key())
 	} else { // it asks for the answer again, or for some of its value
 		s.allowance.grant(tokensPerLease + 2*int(min(ack.Length, maxAskedBytes))/bytesPerToken)
+	}
+	if ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE {
+		s.askedAt = uptime()
+	}
+}
+
+// timePieces lets the leader size a window by the agent's link, and not by its own queues.
+func (s *session) timePieces(pieces []*wire.Piece) {
+	for _, piece := range pieces {
+		piece.AskedAgoUs = uint64((uptime() - s.askedAt).Microseconds()) + 1
 	}
 }
 

@@ -3,6 +3,7 @@ package keeper
 import (
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 
@@ -12,16 +13,25 @@ import (
 // Shipments lists the parcels that a task needs from each gateway, in the order in which they must come.
 func (t *Task) Shipments() map[uint64][]uint64 {
 	byGateway := map[uint64][]uint64{}
-	for _, plan := range t.Plans {
-		for _, sent := range plan.Sent {
-			for _, parcel := range sent.Parcels {
-				if parcel.Data == nil {
-					byGateway[parcel.Gateway] = append(byGateway[parcel.Gateway], parcel.ID)
+	for parcel := range t.Shipped() {
+		byGateway[parcel.Gateway] = append(byGateway[parcel.Gateway], parcel.ID)
+	}
+	return byGateway
+}
+
+// Shipped returns those parcels themselves.
+func (t *Task) Shipped() iter.Seq[Parcel] {
+	return func(yield func(Parcel) bool) {
+		for _, plan := range t.Plans {
+			for _, sent := range plan.Sent {
+				for _, parcel := range sent.Parcels {
+					if parcel.Data == nil && !yield(parcel) {
+						return
+					}
 				}
 			}
 		}
 	}
-	return byGateway
 }
 
 // collect returns the task's plans with their sent values put together.
