@@ -125,7 +125,7 @@ func (s *server) joinBlob(c *call) (any, error) {
 // findPacks checks the inputs' indexes, which are the caller's own files, and fills in those
 // inputs' sizes. It returns the packs that hold their chunks, if the caller has uploaded them all.
 func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) {
-	if terms.Version() == 1 {
+	if !hasIndexes(terms) {
 		return nil, nil
 	}
 	end, err := s.lines.uploads.join(c.Context(), c.account.Name) // indexes take memory, as uploads do
@@ -164,6 +164,10 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 		return nil, missingFiles(incomplete)
 	}
 	return slices.Sorted(maps.Keys(packs)), nil
+}
+
+func hasIndexes(terms *contract.Contract) bool {
+	return slices.ContainsFunc(terms.Inputs, func(input contract.Input) bool { return input.Kind.HasIndex() })
 }
 
 // readIndexes expects the size of each index in its input, and replaces it with the input's own.

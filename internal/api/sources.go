@@ -15,6 +15,9 @@ import (
 
 // addAllSources has an order rest on all that its submission names.
 func (s *server) addAllSources(c *call, submission client.Submission, terms *contract.Contract, order *schema.Order) error {
+	if order.Key == "" && len(submission.RestsOn)+len(submission.KeptInputs)+len(submission.Sources) == 0 {
+		return nil
+	}
 	repeated, err := read(s, func(l *ledger.Ledger) (bool, error) {
 		return repeatSources(l, l.JobByKey(c.account.Name, order.Key), submission.KeptInputs, terms, order), nil
 	})
@@ -95,6 +98,9 @@ func (s *server) findSources(c *call, results []contract.Hash) ([]uint64, error)
 	if len(results) > client.MaxRestsOn {
 		return nil, invalid("rests_on has %d results, but may have %d", len(results), client.MaxRestsOn)
 	}
+	if len(results) == 0 {
+		return nil, nil
+	}
 	sealedAs := append(strings.Split(c.parameter("sealed_as"), ","), make([]string, len(results))...)
 	return read(s, func(l *ledger.Ledger) (jobs []uint64, _ error) {
 		for i, hash := range results {
@@ -108,6 +114,9 @@ func (s *server) findSources(c *call, results []contract.Hash) ([]uint64, error)
 func (s *server) addSources(c *call, order *schema.Order, sources []jobfile.Source, keepers ...jobfile.Source) error {
 	if len(sources) > client.MaxRestsOn {
 		return invalid("sources has %d jobs, but may have %d", len(sources), client.MaxRestsOn)
+	}
+	if len(sources)+len(keepers)+len(order.RestsOn) == 0 {
+		return nil
 	}
 	return s.check(func(l *ledger.Ledger) error {
 		read := map[uint64]contract.Hash{}

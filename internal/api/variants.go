@@ -5,6 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -23,6 +27,8 @@ const (
 	maxVariantsEntryBytes = replica.MaxEntryBytes - 64<<10
 	// mostMissing hashes fit in a refusal.
 	mostMissing = jobfile.MaxVariants
+	// Each form looks at the ledger about ten times, and a busy leader lets requests in only between its steps. So formsAtOnce share those turns.
+	formsAtOnce = 128
 )
 
 // submitVariants checks everything before its one command, so the sweep gets all of them or none.
@@ -68,31 +74,30 @@ func variantFor(v client.NewVariant, forms []client.Submission) (*schema.Variant
 }
 
 // findForms refuses with the files that any of them lacks, so that one round of uploads is enough.
-func (s *server) findForms(c *call, submissions []client.Submission) (forms []*schema.Submit, _ error) {
+func (s *server) findForms(c *call, submissions []client.Submission) ([]*schema.Submit, error) {
 	if len(submissions) == 0 {
 		return nil, invalid("forms is missing")
 	}
+	forms, errs := make([]*schema.Submit, len(submissions)), make([]error, len(submissions))
+	var finding errgroup.Group
+	finding.SetLimit(formsAtOnce)
+	var heavy sync.Mutex
+	var refused atomic.Bool
+	for i := 0; i < len(submissions) && !refused.Load() && c.Context().Err() == nil; i++ {
+		finding.Go(func() error {
+			if forms[i], errs[i] = s.findForm(c, submissions[i], submissions[0].Kernel, &heavy); errs[i] != nil && missingIn(errs[i]) == nil {
+				refused.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = finding.Wait() // errs has them in order
 	var missing []contract.Hash
-	for _, submission := range submissions {
-		if submission.Key != "" || submission.Set != "" || submission.Place != "" || len(submission.Parameters) > 0 || submission.Afresh {
-			return nil, invalid("a form has no key, set, place, parameters or afresh")
-		}
-		submission.Set, submission.Place, submission.Abreast = c.PathValue("job"), "form", true
-		terms, form, err := s.draft(c, submission)
-		if err == nil {
-			err = s.findFiles(c, submission.Kernel, terms, form.Order)
-		}
-		if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Missing) > 0 {
-			missing = append(missing, refusal.Missing...)
-			continue
-		} else if err != nil {
+	for _, err := range append(errs, c.Context().Err()) {
+		if err != nil && missingIn(err) == nil {
 			return nil, err
 		}
-		if err := invalidIf(terms.Validate()); err != nil {
-			return nil, err
-		}
-		form.Order.Analyst, form.Order.Contract, form.Order.Place = c.account.Name, terms.Encode(), ""
-		forms = append(forms, form)
+		missing = append(missing, missingIn(err)...)
 	}
 	if len(missing) == 0 {
 		return forms, nil
@@ -100,6 +105,42 @@ func (s *server) findForms(c *call, submissions []client.Submission) (forms []*s
 	slices.SortFunc(missing, func(a, b contract.Hash) int { return slices.Compare(a[:], b[:]) })
 	missing = slices.Compact(missing)
 	return nil, missingFiles(missing[:min(len(missing), mostMissing)])
+}
+
+func missingIn(err error) []contract.Hash {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Missing) > 0 {
+		return refusal.Missing
+	}
+	return nil
+}
+
+// findForm holds heavy while it reads other jobs' outputs or inputs' indexes, or has a further kernel admitted. A call has the room for one of those.
+func (s *server) findForm(c *call, submission client.Submission, firstKernel contract.Hash, heavy *sync.Mutex) (*schema.Submit, error) {
+	if submission.Key != "" || submission.Set != "" || submission.Place != "" || len(submission.Parameters) > 0 || submission.Afresh {
+		return nil, invalid("a form has no key, set, place, parameters or afresh")
+	}
+	submission.Set, submission.Place, submission.Abreast = c.PathValue("job"), "form", true
+	isHeavy := len(submission.KeptInputs) > 0 || submission.Kernel != firstKernel
+	if isHeavy {
+		heavy.Lock()
+		defer heavy.Unlock()
+	}
+	terms, form, err := s.draft(c, submission)
+	if err != nil {
+		return nil, err
+	}
+	if !isHeavy && hasIndexes(terms) {
+		heavy.Lock()
+		defer heavy.Unlock()
+	}
+	if err := s.findFiles(c, submission.Kernel, terms, form.Order); err != nil {
+		return nil, err
+	}
+	if err := invalidIf(terms.Validate()); err != nil {
+		return nil, err
+	}
+	form.Order.Analyst, form.Order.Contract, form.Order.Place = c.account.Name, terms.Encode(), ""
+	return form, nil
 }
 
 // letVariantsIn is [server.letIn] for the variants that a sweep lacks.
@@ -116,16 +157,8 @@ func (s *server) letVariantsIn(c *call, request *schema.SubmitVariants) (release
 		}
 		contracts[i], orders[i] = terms, submit.Order
 	}
-	for _, form := range request.Forms {
-		err := s.check(func(l *ledger.Ledger) error {
-			form.LostPacks = s.lostPacks(l, form.Order)
-			placed, _, err := l.Placed(form)
-			if err != nil {
-				return err
-			}
-			return cmp.Or(checkMayReadFiles(l, c.account.Name, form.Order.KeptBy...), checkGroup(l, placed))
-		})
-		if err != nil {
+	for forms := range slices.Chunk(request.Forms, formsAtOnce) {
+		if err := s.check(func(l *ledger.Ledger) error { return s.checkForms(l, c.account.Name, forms) }); err != nil {
 			return nil, err
 		}
 	}
@@ -150,4 +183,18 @@ func (s *server) letVariantsIn(c *call, request *schema.SubmitVariants) (release
 		return err
 	})
 	return release, err
+}
+
+func (s *server) checkForms(l *ledger.Ledger, analyst string, forms []*schema.Submit) error {
+	for _, form := range forms {
+		form.LostPacks = s.lostPacks(l, form.Order)
+		placed, _, err := l.Placed(form)
+		if err == nil {
+			err = cmp.Or(checkMayReadFiles(l, analyst, form.Order.KeptBy...), checkGroup(l, placed))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

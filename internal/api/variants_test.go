@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 // writeWideSweep has three input files, and so many variants for each.
@@ -125,5 +126,26 @@ func TestAnotherFileUnderASweepsIDFillsNoneOfItsGaps(t *testing.T) {
 	p.analyst.refused("another contract", "sweep", "submit", writeSweep(t, 5), "--id", "s")
 	if jobs := must(p.analyst.FindSet(t.Context(), client.Sweep, "s")).Members.Count; jobs != 3 {
 		t.Errorf("after the refusal the sweep has %d jobs, and it had 3", jobs)
+	}
+}
+
+func TestManyFormsKeepTheirPlacesAndTheFirstBadOneIsNamed(t *testing.T) {
+	p, ctx := startPool(t, smallPool(0)), t.Context()
+	file := must(jobfile.Load(must(kernels.Job{Shards: 1}.Write(t.TempDir()))))
+	variants := make([]jobfile.Variant, 300)
+	for i := range variants {
+		own := *file
+		own.Contract = kernels.Job{Shards: 1, Sums: i + 1}.Contract()
+		variants[i] = jobfile.Variant{Job: &own, Parameters: map[string]string{"sums": fmt.Sprint(i + 1)}}
+	}
+	made := must(p.analyst.SubmitSweep(ctx, "forms", variants, client.SubmitOptions{}))
+	for _, i := range []int{0, 127, 128, 299} {
+		if sums := must(p.analyst.Contract(ctx, made[i].ID)).Outputs[0].Length; int(sums) != i+1 {
+			t.Errorf("variant %d has %d sums", i+1, sums)
+		}
+	}
+	variants[200].Contract.Outputs[0].Reduce, variants[210].Contract.Outputs[0].Reduce = "first", "second"
+	if _, err := p.analyst.SubmitSweep(ctx, "bad", variants, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), `"first"`) {
+		t.Errorf("got %v", err)
 	}
 }
