@@ -13,12 +13,16 @@ type Role string
 const (
 	Analyst  Role = "analyst"
 	Operator Role = "operator"
+	// Office only sees the machines of one owner, and sets their terms.
+	Office Role = "office"
 )
 
-// Account is an analyst or an operator.
+// Account is an analyst, an operator or an office.
 type Account struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Owner is the one whose machines an office has.
+	Owner string `json:"owner,omitempty"`
 	// Share is an analyst's weight when the fleet is divided among those with work.
 	Share float64 `json:"share,omitempty"`
 	// QuotaBytes is the most that an analyst may store, in files, results and running jobs. StoredBytes is how much they do.
@@ -37,6 +41,8 @@ type NewAccount struct {
 	Name  string  `json:"name"`
 	Role  Role    `json:"role,omitempty"`
 	Share float64 `json:"share,omitempty"`
+	// Owner is for an office, and is that of its machines' invitations. The default is Name.
+	Owner string `json:"owner,omitempty"`
 }
 
 // AccountChange sets an analyst's share, quota or both. Zero leaves one as it is.

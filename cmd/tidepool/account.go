@@ -18,7 +18,7 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	return parentCommand("account", "Add analysts and operators, and manage their tokens, shares and quotas",
+	return parentCommand("account", "Add analysts, operators and offices, and manage their tokens, shares and quotas",
 		newAccountAddCommand(),
 		poolCommand("list", "List all accounts", "tidepool account list",
 			ask((*client.Client).Accounts, func(w io.Writer, list client.AccountList) { writeAccounts(w, list.Accounts...) })),
@@ -54,7 +54,8 @@ func newAccountAddCommand() *cobra.Command {
 			account.Name = name
 			return pool.AddAccount(ctx, account)
 		})
-	cmd.Flags().StringVar((*string)(&account.Role), "role", string(client.Analyst), "analyst or operator")
+	cmd.Flags().StringVar((*string)(&account.Role), "role", string(client.Analyst), "analyst, operator or office")
+	cmd.Flags().StringVar(&account.Owner, "owner", "", "the owner in an office's invitations, if that is not NAME")
 	cmd.Flags().Float64Var(&account.Share, "share", 1, "an analyst's weight in the fair share")
 	return cmd
 }

@@ -123,6 +123,9 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, count(s.ConfirmedShards))
 		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
 	}
+	if s.OfficeTerms != "" {
+		fmt.Fprintf(w, "Office       by its terms, this machine works %s\n", s.OfficeTerms)
+	}
 	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", count(s.Shards), time.Duration(s.CoreSeconds)*time.Second)
 	today := humanize.IBytes(s.Traffic.DayBytes)
 	if s.TrafficCapBytes > 0 {

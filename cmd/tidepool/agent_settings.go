@@ -49,37 +49,43 @@ func applySettingsFlags(cmd *cobra.Command, settings *volunteer.Settings) (err e
 func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
 	cmd := command("set", "Show or change the caps and hours", "tidepool agent set --cores 2 --memory 2GiB --hours 22:00-07:00",
 		func(cmd *cobra.Command, _ []string) error {
-			return show(cmd, func(w io.Writer, s volunteer.Settings) { fmt.Fprintf(w, "It works %v.\n", s) })(
-				home.ChangeSettings(func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) }))
+			return show(cmd, func(w io.Writer, s volunteer.Settings) {
+				fmt.Fprintf(w, "It works %v.\n", s)
+				if status, _ := home.Status(); status.OfficeTerms != "" {
+					fmt.Fprintf(w, "It also keeps its office's terms, and so works %s.\n", status.OfficeTerms)
+				}
+			})(home.ChangeSettings(func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) }))
 		})
 	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Settings)))
 	return cmd
 }
 
-// pauseFlag returns what reads the length of a pause, which is zero if it has no end.
-func pauseFlag(cmd *cobra.Command) func() (time.Duration, error) {
-	length := cmd.Flags().Duration("for", 0, "go on by itself after this `time`, such as 90m or 48h")
-	return func() (time.Duration, error) {
-		if cmd.Flags().Changed("for") && *length < time.Second {
-			return 0, fmt.Errorf("the pause is %v, but must be a time such as 90m or 48h", *length)
+// pauseFlag returns what reads the end of a pause, which is zero if it has none.
+func pauseFlag(cmd *cobra.Command) func() (time.Time, error) {
+	length := cmd.Flags().Duration("for", 0, "go on after this `time`, such as 90m or 48h")
+	return func() (time.Time, error) {
+		if !cmd.Flags().Changed("for") {
+			return time.Time{}, nil
+		} else if *length < time.Second {
+			return time.Time{}, fmt.Errorf("the pause is %v, but must be a time such as 90m or 48h", *length)
 		}
-		return *length, nil
+		return time.Now().Add(*length), nil
 	}
 }
 
 func newAgentPauseCommand(home *volunteer.Home) *cobra.Command {
 	cmd := command("pause", "Stop working now, for a time or until resumed", "tidepool agent pause --for 2h", nil)
-	readLength := pauseFlag(cmd)
+	readEnd := pauseFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		length, err := readLength()
+		until, err := readEnd()
 		if err != nil {
 			return err
 		}
-		until, text := time.Time{}, "The agent is paused.\n"
-		if length > 0 {
-			until, text = time.Now().Add(length), fmt.Sprintf("The agent is paused for %v.\n", length)
+		text := "The agent is paused."
+		if !until.IsZero() {
+			text = "The agent is paused until " + when(until) + "."
 		}
-		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprint(w, text) })(home.Pause(until))
+		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, text) })(home.Pause(until))
 	}
 	return cmd
 }

@@ -17,13 +17,13 @@ import (
 // These commands grant again what a restore has ended.
 
 func newAccountReissueCommand() *cobra.Command {
-	cmd := poolCommand("reissue FOLDER", "After a restore, write a new config for each analyst whose token it ended", "tidepool account reissue configs",
+	cmd := poolCommand("reissue FOLDER", "After a restore, write a new config for each analyst or office whose token it ended", "tidepool account reissue configs",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			list, err := pool.Accounts(cmd.Context())
 			if err != nil {
 				return err
 			}
-			list.Accounts = slices.DeleteFunc(list.Accounts, func(a client.Account) bool { return !a.Lapsed || a.Role != client.Analyst })
+			list.Accounts = slices.DeleteFunc(list.Accounts, func(a client.Account) bool { return !a.Lapsed || a.Role == client.Operator })
 			if err := os.MkdirAll(args[0], 0o700); err != nil {
 				return err
 			}
@@ -37,7 +37,7 @@ func newAccountReissueCommand() *cobra.Command {
 				fmt.Fprintf(w, "\nConfigs written to %s: %d. Give each analyst their own.\n", args[0], len(list.Accounts))
 			})(list, nil)
 		})
-	cmd.Long = "Write FOLDER/NAME.toml for each analyst that `tidepool account list` shows as lapsed.\n" +
+	cmd.Long = "Write FOLDER/NAME.toml for each analyst or office that `tidepool account list` shows as lapsed.\n" +
 		"Revoke first whoever has left since the backup."
 	return cmd
 }

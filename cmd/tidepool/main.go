@@ -31,7 +31,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand(), newRetryCommand())
 
-	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
+	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand(), newOfficeCommand())
 
 	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newKeeperCommand(),
 		newRestoreCommand(), newRecoverCommand(), newReplaceKeysCommand())

@@ -23,6 +23,9 @@ func viewAccount(account *schema.Account) client.Account {
 	if account.Role == schema.Role_ROLE_ANALYST {
 		view.Role, view.Share, view.QuotaBytes = client.Analyst, ledger.ShareOf(account), ledger.QuotaOf(account)
 	}
+	if account.Role == schema.Role_ROLE_OFFICE {
+		view.Role, view.Owner = client.Office, account.Owner
+	}
 	return view
 }
 
@@ -50,10 +53,17 @@ func (s *server) addAccount(c *call, wanted client.NewAccount) (any, error) {
 	if !accountName.MatchString(wanted.Name) {
 		return nil, invalid("the name %.80q must be at most 64 ASCII letters, digits and _ . @ -, and start with a letter or digit", wanted.Name)
 	}
-	if wanted.Role == client.Operator {
+	switch {
+	case wanted.Role == client.Office:
+		if err := makeOffice(account, wanted.Owner); err != nil {
+			return nil, err
+		}
+	case wanted.Owner != "":
+		return nil, invalid(`only an account with the role "office" has an owner`)
+	case wanted.Role == client.Operator:
 		account.Role = schema.Role_ROLE_OPERATOR
-	} else if wanted.Role != "" && wanted.Role != client.Analyst {
-		return nil, invalid(`role is %.40q, but must be "analyst" or "operator"`, wanted.Role)
+	case wanted.Role != "" && wanted.Role != client.Analyst:
+		return nil, invalid(`role is %.40q, but must be "analyst", "operator" or "office"`, wanted.Role)
 	}
 	if err := checkShare(account.Share); err != nil {
 		return nil, err

@@ -103,10 +103,14 @@ func (s *server) admit(c *call) error {
 }
 
 func permit(account *schema.Account, allowed rights, halted string) error {
-	switch operator := account.Role == schema.Role_ROLE_OPERATOR; {
+	switch operator, office := account.Role == schema.Role_ROLE_OPERATOR, account.Role == schema.Role_ROLE_OFFICE; {
+	case office && allowed&offices == 0:
+		return refuse(http.StatusForbidden, "%s is an office, which can only see its machines and set their terms: see `tidepool office --help`", account.Name)
+	case !office && allowed == offices:
+		return refuse(http.StatusForbidden, "this needs an office's token: `tidepool account add NAME --role office` makes one")
 	case operator && allowed&operators == 0:
 		return refuse(http.StatusForbidden, "%s is an operator, and this needs an analyst's token: `tidepool account add` makes one", account.Name)
-	case !operator && allowed&analysts == 0:
+	case !operator && !office && allowed&analysts == 0:
 		return refuse(http.StatusForbidden, "%s is an analyst, and this needs an operator's token", account.Name)
 	case halted != "" && allowed&operators == 0:
 		// What a halted pool knows of jobs may be less than it once promised.

@@ -37,12 +37,12 @@ func describeLapsed(l *ledger.Ledger) string {
 	var tasks []string
 	analysts := 0
 	for _, account := range l.Accounts() {
-		if account.Lapsed && account.Role == schema.Role_ROLE_ANALYST {
+		if account.Lapsed && account.Role != schema.Role_ROLE_OPERATOR {
 			analysts++
 		}
 	}
 	if analysts > 0 {
-		tasks = append(tasks, fmt.Sprintf("the tokens of %d of the analysts: run `tidepool account reissue FOLDER`, or revoke them", analysts))
+		tasks = append(tasks, fmt.Sprintf("the tokens of %d of the analysts and offices: run `tidepool account reissue FOLDER`, or revoke them", analysts))
 	}
 	if machines := len(l.UnconfirmedWorkers()); machines > 0 {
 		tasks = append(tasks, fmt.Sprintf("the vouching, group or pardon of %d of the workers: run `tidepool worker confirm`", machines))

@@ -71,7 +71,7 @@ func runNginx(t *testing.T, lines, address string) (stop func()) {
 // startOfficeCache returns the cache's URL and folder.
 func startOfficeCache(t *testing.T, gateway string) (url, folder string, stop func()) {
 	folder, address := filepath.Join(t.TempDir(), "cache"), must(loopback.FreeAddress())
-	lines := strings.NewReplacer("/var/cache/tidepool", folder, "listen 8080", "listen "+address).Replace(nginxLines("volunteering.md", gateway))
+	lines := strings.NewReplacer("/var/cache/tidepool", folder, "listen 8080", "listen "+address).Replace(nginxLines("offices.md", gateway))
 	return "http://" + address, folder, runNginx(t, lines, address)
 }
 

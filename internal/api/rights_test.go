@@ -42,6 +42,8 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 	p.operator.run("account", "token", "renewed")
 	analystCookie, operatorCookie := p.analyst.cookie(), p.operator.cookie()
 	revokedCookies = append(revokedCookies, strings.Replace(analystCookie, ":analyst", ":operator", 1), strings.Replace(analystCookie, "=", "=9", 1))
+	office, exOffice := p.addAccount("hall", "--role", "office"), p.addAccount("depot", "--role", "office")
+	p.operator.run("account", "revoke", "depot")
 	before := p.operator.run("audit-log")
 
 	for _, route := range api.Routes() {
@@ -59,8 +61,11 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 		for _, header := range []string{"", "Bearer", "Bearer wrong", "Basic " + p.Operator.Token} {
 			expect(http.StatusUnauthorized, p.analyst, "Authorization", header)
 		}
-		for _, revoked := range []user{exAnalyst, exOperator, renewed} {
+		for _, revoked := range []user{exAnalyst, exOperator, exOffice, renewed} {
 			expect(http.StatusUnauthorized, revoked)
+		}
+		if !route.Offices {
+			expect(http.StatusForbidden, office)
 		}
 		for _, cookie := range revokedCookies {
 			expect(http.StatusUnauthorized, p.analyst, "Authorization", "", "Cookie", cookie, "Tidepool-Page", "yes")
@@ -96,7 +101,9 @@ func TestTheRouteTableKeepsRightsApartAndIsDocumented(t *testing.T) {
 		everyones := area == "me" || area == "session" || area == "fleet" || area == "authority"
 		analysts := area == "jobs" || area == "sets" || area == "blobs" || area == "estimate"
 		control := slices.Contains([]string{"PATCH /jobs/{job}", "POST /jobs/{job}/cancel", "POST /jobs/{job}/extend", "DELETE /session"}, route.Method+" "+route.Path)
-		if route.Analysts != (everyones || analysts) || route.Operators == analysts || route.Page && route.Method != http.MethodGet && !control {
+		offices := area == "office"
+		if route.Analysts != (everyones || analysts) || route.Operators == (analysts || offices) || route.Offices != (offices || area == "me") ||
+			route.Page && route.Method != http.MethodGet && !control {
 			t.Errorf("%+v has the wrong rights", route)
 		}
 		if !strings.Contains(docs, fmt.Sprintf("`%s %s`", route.Method, route.Path)) {

@@ -8,6 +8,7 @@ type rights uint8
 const (
 	analysts rights = 1 << iota
 	operators
+	offices
 	// page lets the web page's session cookie stand in for a token.
 	page
 )
@@ -68,7 +69,7 @@ func inOwnSet[T any](serve func(*server, *call, T) (any, error)) func(*server, *
 }
 
 var routes = []route{
-	{http.MethodGet, "/me", analysts | operators | page, (*server).getMe},
+	{http.MethodGet, "/me", analysts | operators | offices | page, (*server).getMe},
 	{http.MethodPost, "/session", analysts | operators, (*server).signIn},
 	{http.MethodDelete, "/session", analysts | operators | page, (*server).signOut},
 	{http.MethodGet, "/authority", analysts | operators, (*server).getAuthority},
@@ -107,6 +108,10 @@ var routes = []route{
 	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},
 	{http.MethodPut, "/jobs/{job}/private-report", analysts, ofOwnJob((*server).putReport)},
 	{http.MethodGet, "/jobs/{job}/report", analysts | page, (*server).getReport},
+
+	{http.MethodGet, "/office/machines", offices, (*server).listMachines},
+	{http.MethodGet, "/office/terms", offices, (*server).getTerms},
+	{http.MethodPatch, "/office/terms", offices, withBody((*server).changeTerms)},
 
 	{http.MethodGet, "/accounts", operators, (*server).listAccounts},
 	{http.MethodPost, "/accounts", operators, withBody((*server).addAccount)},

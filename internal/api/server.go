@@ -14,6 +14,7 @@ import (
 	"maps"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -73,6 +74,7 @@ type server struct {
 	attendance     attendance
 	storedAudit    storedAudit
 	signedList     signedList
+	lastSurvey     atomic.Pointer[survey]
 }
 
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath] and [peer.RevocationsPath].
@@ -89,6 +91,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 	go s.keepTrimming(ctx)
 	go s.keepRescuing(ctx)
 	go s.keepNotingGateways(ctx)
+	go s.keepSurveying(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {
 		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))

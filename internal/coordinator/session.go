@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -94,7 +95,7 @@ func (t *sessionTable) applyToSessions(outcome ledger.Outcome) {
 		}
 	case outcome.AgentTerms:
 		for _, s := range t.sessions {
-			if s != nil && !t.refuseIfTooOld(s) {
+			if s != nil && (outcome.OnlyOwner == nil || *outcome.OnlyOwner == s.worker.Owner()) && !t.refuseIfTooOld(s) {
 				t.welcome(s)
 			}
 		}
@@ -111,7 +112,7 @@ func (t *sessionTable) sessionOf(worker ledger.WorkerID) *session {
 func poolCapacity(capacity *wire.Capacity) dispatch.Capacity {
 	return dispatch.Capacity{
 		Slots: int(min(capacity.GetSlots(), wire.MaxSlots)), MemoryBytes: capacity.GetMemoryBytes(), DiskBytes: capacity.GetDiskBytes(),
-		ContractVersion: int(capacity.GetContractVersion()),
+		ContractVersion: int(capacity.GetContractVersion()), TermsDigest: capacity.GetTermsDigest(), Resting: strings.Clone(capacity.GetResting()),
 	}
 }
 
@@ -121,7 +122,7 @@ func (t *sessionTable) welcome(s *session) {
 		VoteKey: frame.Welcome.GetVoteKey(), // that of one which is yet to be sent
 		Worker:  w.Number(), Owner: w.OwnerName(), Standing: string(t.ledger.Standing(w)),
 		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: cmp.Or(t.ledger.Pool().HeartbeatMs, uint32(DefaultHeartbeat.Milliseconds())),
-		BusyHeartbeatMs: t.busyHeartbeatMs(),
+		BusyHeartbeatMs: t.busyHeartbeatMs(), OfficeTerms: t.ledger.OfficeOf(w).GetTerms(),
 	}
 }
 

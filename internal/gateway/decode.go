@@ -168,21 +168,23 @@ func cleanSeconds(seconds float32) float32 {
 	return 0
 }
 
-// cleanLabel returns short text that is safe in a terminal and a log.
-func cleanLabel(label string) string {
+func cleanLabel(label string) string { return cleanText(label, wire.MaxLabelBytes) }
+
+// cleanText returns short text that is safe in a terminal and a log.
+func cleanText(text string, mostBytes int) string {
 	printable := strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return -1
-	}, label)
-	return strings.Clone(strings.ToValidUTF8(printable[:min(len(printable), wire.MaxLabelBytes)], ""))
+	}, text)
+	return strings.Clone(strings.ToValidUTF8(printable[:min(len(printable), mostBytes)], ""))
 }
 
 func cleanCapacity(c *wire.Capacity) *wire.Capacity {
 	return &wire.Capacity{
 		Slots: min(c.GetSlots(), wire.MaxSlots), MemoryBytes: c.GetMemoryBytes(), DiskBytes: c.GetDiskBytes(),
-		ContractVersion: min(c.GetContractVersion(), wire.ContractVersion),
+		ContractVersion: min(c.GetContractVersion(), wire.ContractVersion), TermsDigest: c.GetTermsDigest(), Resting: cleanText(c.GetResting(), 2*wire.MaxLabelBytes),
 	}
 }
 

@@ -75,3 +75,17 @@ func FuzzHoursAndRatesSurviveSaving(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAnOfficesTermsReachItsMachinesWhole(f *testing.F) {
+	f.Add(`{"paused_until":"2030-01-01T03:00:00+02:00","cores":2,"memory":"2GiB","rate":"1Mbps","hours":"weekends","idle_minutes":5}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var office, machine Terms
+		if office.Merge(text) != nil {
+			return
+		}
+		var now time.Time
+		if err := machine.Merge(office.Encode()); err != nil || office.Encode() == "" || len(machine.Phrases(now)) != len(office.Phrases(now)) {
+			t.Errorf("%s became %s: %v", office.Encode(), machine.Encode(), err)
+		}
+	})
+}

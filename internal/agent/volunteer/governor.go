@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -83,8 +84,9 @@ type decision struct {
 	resting string
 }
 
-// governor applies a volunteer's terms to the readings of their machine.
+// governor applies a volunteer's terms, and those of their office, to the readings of their machine.
 type governor struct {
+	office  officeTerms
 	machine reading
 	traffic trafficMeter
 	battery batteryGuard
@@ -110,44 +112,75 @@ func (g *governor) roomInMemory() uint64 {
 	return least
 }
 
-// decide never guesses in the pool's favour: what cannot be told counts as a reason to rest.
+func (g *governor) trafficBytes(s Settings) uint64 {
+	return stricter(s.trafficBytes(), g.office.Traffic.Bytes)
+}
+
+// decide keeps the machine's terms and its office's, so neither can loosen the other.
 func (g *governor) decide(s Settings, now time.Time) decision {
-	d := decision{trafficBytes: s.trafficBytes(), rateBytes: s.Rate.Bytes, capacity: agent.Capacity{
-		MemoryBytes: min(cmp.Or(s.Memory.Bytes, g.machine.memoryBytes/2), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
-		DiskBytes:   min(cmp.Or(s.Disk.Bytes, defaultDiskBytes), g.machine.disk.room()),
-		TrafficUsed: g.traffic.reaches(s.trafficBytes()),
+	office := g.office
+	d := decision{trafficBytes: g.trafficBytes(s), rateBytes: stricter(s.Rate.Bytes, office.Rate.Bytes), capacity: agent.Capacity{
+		Slots:       min(stricter(cmp.Or(s.Cores, g.machine.cores), office.Cores), cmp.Or(g.machine.mostShards, wire.MaxSlots), wire.MaxSlots),
+		MemoryBytes: min(stricter(cmp.Or(s.Memory.Bytes, g.machine.memoryBytes/2), office.Memory.Bytes), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
+		DiskBytes:   min(stricter(cmp.Or(s.Disk.Bytes, defaultDiskBytes), office.Disk.Bytes), g.machine.disk.room()),
+		TrafficUsed: g.traffic.reaches(g.trafficBytes(s)),
+		TermsDigest: terms.Digest(office.encoded),
 	}}
-	switch {
-	case s.Paused:
-		d.resting = "paused until you run tidepool agent resume"
-	case s.PauseEnd(now) != "":
-		d.resting = "paused until " + s.PauseEnd(now)
-	case !s.Hours.Include(now):
-		d.resting = "outside the hours " + s.Hours.String()
-	case d.capacity.TrafficUsed:
-		d.resting = fmt.Sprintf("it has used today's %s of traffic; to go on before midnight, raise it with tidepool agent set --traffic", humanize.IBytes(d.trafficBytes))
+	s.Traffic.Bytes = s.trafficBytes()
+	switch byOffice, byUser := g.causeIn(office.Terms, now), g.causeIn(s.Terms, now); {
+	case office.err != nil:
+		g.rest(&d, cause{why: office.err.Error()})
+	case byOffice.why != "":
+		g.rest(&d, cause{why: "by its office's terms, " + byOffice.why})
+	case byUser.why != "":
+		g.rest(&d, byUser)
 	case d.capacity.DiskBytes == 0:
-		d.resting = "the disk is nearly full"
+		g.rest(&d, cause{why: "the disk is nearly full"})
 	case g.roomInMemory() == 0:
-		d.resting = "other programs are using nearly all the memory"
-	case s.MainsOnly && g.machine.powerErr != nil:
-		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.powerErr)
-	case s.MainsOnly && g.machine.power.onBattery:
-		d.resting = "on battery"
+		g.rest(&d, cause{why: "other programs are using nearly all the memory"})
 	case g.battery.isLow:
-		d.resting = fmt.Sprintf("the battery is low, and must charge to %d%%", chargedPercent)
-	case s.IdleMinutes > 0 && g.machine.idleErr != nil:
-		d.resting = fmt.Sprintf("cannot tell whether this machine is in use (%v); to work anyway, run tidepool agent set --idle-minutes 0", g.machine.idleErr)
-	case g.machine.idle < time.Duration(s.IdleMinutes)*time.Minute:
-		d.resting = fmt.Sprintf("somebody has used this machine in the last %d min", s.IdleMinutes)
-	case s.BusyPercent > 0 && g.machine.loadErr != nil:
-		d.resting = fmt.Sprintf("cannot tell whether this machine is busy (%v); to work anyway, run tidepool agent set --busy-percent 0", g.machine.loadErr)
-	case s.BusyPercent > 0 && slices.Max(g.recent[:]) > float64(s.BusyPercent):
-		d.resting = fmt.Sprintf("other programs are using over %d%% of the processor", s.BusyPercent)
-	default:
-		d.capacity.Slots = min(cmp.Or(s.Cores, g.machine.cores), cmp.Or(g.machine.mostShards, wire.MaxSlots), wire.MaxSlots)
+		g.rest(&d, cause{why: fmt.Sprintf("the battery is low, and must charge to %d%%", chargedPercent)})
 	}
 	return d
+}
+
+// A cause is why a machine rests. Its remedy follows that, and is only for the machine's user.
+type cause struct{ why, remedy string }
+
+// rest tells the pool why only for an office, since that says something of the machine's user.
+func (g *governor) rest(d *decision, c cause) {
+	d.capacity.Slots, d.resting = 0, c.why+c.remedy
+	if g.office.encoded != "" {
+		d.capacity.Resting = c.why
+	}
+}
+
+// causeIn never guesses in the pool's favour: what cannot be told counts as a reason to rest.
+func (g *governor) causeIn(t terms.Terms, now time.Time) cause {
+	const anyway = "; to work anyway, run tidepool agent set "
+	switch machine := g.machine; {
+	case t.Paused:
+		return cause{"paused", " until you run tidepool agent resume"}
+	case t.PauseEnd(now) != "":
+		return cause{why: "paused until " + t.PauseEnd(now)}
+	case !t.Hours.Include(now):
+		return cause{why: "outside the hours " + t.Hours.String()}
+	case g.traffic.reaches(t.Traffic.Bytes):
+		return cause{fmt.Sprintf("it has used today's %s of traffic", humanize.IBytes(t.Traffic.Bytes)), "; to go on before midnight, raise it with tidepool agent set --traffic"}
+	case t.MainsOnly && machine.powerErr != nil:
+		return cause{fmt.Sprintf("cannot tell whether this machine is on battery (%v)", machine.powerErr), anyway + "--mains-only=false"}
+	case t.MainsOnly && machine.power.onBattery:
+		return cause{why: "on battery"}
+	case t.IdleMinutes > 0 && machine.idleErr != nil:
+		return cause{fmt.Sprintf("cannot tell whether this machine is in use (%v)", machine.idleErr), anyway + "--idle-minutes 0"}
+	case machine.idle < time.Duration(t.IdleMinutes)*time.Minute:
+		return cause{why: fmt.Sprintf("somebody has used this machine in the last %d min", t.IdleMinutes)}
+	case t.BusyPercent > 0 && machine.loadErr != nil:
+		return cause{fmt.Sprintf("cannot tell whether this machine is busy (%v)", machine.loadErr), anyway + "--busy-percent 0"}
+	case t.BusyPercent > 0 && slices.Max(g.recent[:]) > float64(t.BusyPercent):
+		return cause{why: fmt.Sprintf("other programs are using over %d%% of the processor", t.BusyPercent)}
+	}
+	return cause{}
 }
 
 // Traffic counts the bytes that the agent has sent and received, in whole MiB,

@@ -235,7 +235,7 @@ func TestALaterInvitationDoesNotReplaceTheProofOfTheFirst(t *testing.T) {
 
 	// The pool had forgotten the machine, so this invitation has enrolled it afresh.
 	must(0, home.editMembership(func(m *membership) { m.Invitation = invite.Secret }))
-	must(0, home.noteEnrolled("alice", "library"))
+	must(0, home.noteEnrolled("alice", &wire.Welcome{Owner: "library"}))
 	if bytes.Equal(must(home.membership()).Proof.GetId(), first.GetId()) {
 		t.Error("it keeps the proof of its former owner's invitation")
 	}

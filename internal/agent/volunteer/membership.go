@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/agent/route"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/terms"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -43,6 +44,8 @@ type membership struct {
 	Invitation []byte `json:"invitation,omitempty"`
 	// Proof then takes its place. It admits this key alone.
 	Proof *wire.InvitationProof `json:"proof,omitempty"`
+	// OfficeTerms are those of the last Welcome.
+	OfficeTerms string `json:"office_terms,omitempty"`
 }
 
 func (h Home) errNotJoined() error {
@@ -194,7 +197,8 @@ func (h Home) dropInvitation() error {
 
 // noteEnrolled drops the invitation that the pool has taken, and keeps its proof if it is the one that gave
 // the machine its owner. A later one, such as a group's, would give it another owner after a restore.
-func (h Home) noteEnrolled(formerOwner, owner string) error {
+func (h Home) noteEnrolled(formerOwner string, welcome *wire.Welcome) error {
+	owner := welcome.Owner
 	return h.editMembership(func(m *membership) {
 		if formerOwner != owner && (formerOwner != "" || m.Proof == nil) {
 			m.Proof = wire.ProveInvitation(m.Invitation, ed25519.NewKeyFromSeed(m.KeySeed).Public().(ed25519.PublicKey))
@@ -202,7 +206,7 @@ func (h Home) noteEnrolled(formerOwner, owner string) error {
 		if mark := (pki.Invite{Secret: m.Invitation}).PoolMark(); m.Pool == nil && formerOwner != owner {
 			m.Pool = mark
 		}
-		m.Invitation = nil
+		m.Invitation, m.OfficeTerms = nil, welcome.OfficeTerms
 	})
 }
 
@@ -229,6 +233,7 @@ func (h Home) agentConfig(m membership, network *route.Network) agent.Config {
 		Member:      h.gotIn(m),
 		Name:        strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:     agent.Version(),
+		Capacity:    agent.Capacity{TermsDigest: terms.Digest(m.OfficeTerms)},
 		Gateways:    m.Gateways,
 		Dialer:      agent.NewNetwork(network.Transport(pki.Follow(m.CAPin, h.movePin).GatewayTLS())),
 	}
@@ -278,7 +283,7 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		h.noteFailedJoin(before, fresh, err)
 		return Joined{}, err
 	}
-	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled(h.lastStatus().Owner, welcome.Owner)
+	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled(h.lastStatus().Owner, welcome)
 }
 
 // noteFailedJoin lets a member go on as it was, and forgets an invitation that the pool has refused.

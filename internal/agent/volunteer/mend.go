@@ -29,6 +29,11 @@ func (d *daemon) mend() error {
 		}
 	} else if err == nil {
 		d.membership = m // its pin moves with the pool's keys
+		if d.membership.OfficeTerms = d.governor.office.encoded; m.OfficeTerms != d.membership.OfficeTerms {
+			if err := d.home.editMembership(func(m *membership) { m.OfficeTerms = d.membership.OfficeTerms }); err != nil {
+				return err
+			}
+		}
 	}
 	// Writing for no cause would keep a resting laptop's disk awake.
 	suspect := d.sensedAt.IsZero() || d.broken != nil || d.runner.trouble() != ""

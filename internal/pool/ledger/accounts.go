@@ -10,16 +10,17 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// An accountBook has the analysts and operators, and the invitations that machines join with.
+// An accountBook has the analysts, operators and offices, and the invitations that machines join with.
 type accountBook struct {
 	*clerk
 	accounts    map[string]*schema.Account
 	tokens      map[contract.Hash]*schema.Account
 	invitations map[invitationID]*schema.Invitation
+	offices     map[string]*schema.Account // by [foldOwnerName]
 }
 
 func newAccountBook(c *clerk) accountBook {
-	return accountBook{c, map[string]*schema.Account{}, map[contract.Hash]*schema.Account{}, map[invitationID]*schema.Invitation{}}
+	return accountBook{c, map[string]*schema.Account{}, map[contract.Hash]*schema.Account{}, map[invitationID]*schema.Invitation{}, map[string]*schema.Account{}}
 }
 
 // Account returns the analyst or operator with a name, or nil.
@@ -103,6 +104,9 @@ func (book *accountBook) signOut(name string) {
 
 func (book *accountBook) indexAccount(account *schema.Account) {
 	book.accounts[account.Name] = account
+	if account.Role == schema.Role_ROLE_OFFICE {
+		book.offices[foldOwnerName(account.Owner)] = account
+	}
 	if isHash(account.TokenHash) {
 		book.tokens[contract.Hash(account.TokenHash)] = account
 	}

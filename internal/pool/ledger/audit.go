@@ -154,6 +154,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 			return "noted the revoked invitations of another state of the pool"
 		}
 		return "noted the tokens and revoked invitations of another state of the pool"
+	case *schema.Command_SetTerms:
+		return "set its machines' terms to " + op.SetTerms
 	case *schema.Command_HeartbeatMs:
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
 	case *schema.Command_OldestAgent:
@@ -207,6 +209,9 @@ func (book *workerBook) describeWorker(id uint32) string {
 func describeAccount(account *schema.Account) string {
 	if len(account.TokenHash) == 0 {
 		return fmt.Sprintf("revoked account %q", account.Name)
+	}
+	if account.Role == schema.Role_ROLE_OFFICE {
+		return fmt.Sprintf("set account %q: office of %q", account.Name, account.Owner)
 	}
 	role := "analyst"
 	if account.Role == schema.Role_ROLE_OPERATOR {

@@ -79,8 +79,10 @@ type Outcome struct {
 	Dismissed bool
 	// Left says that Worker has left, and Confirmed that an operator has given it back its rights.
 	Left, Confirmed bool
-	// Halted says that the pool was halted, and AgentTerms that the heartbeat or the oldest agent was set.
+	// Halted says that the pool was halted, and AgentTerms that the heartbeat, the oldest agent or an office's terms were set.
 	Halted, AgentTerms bool
+	// OnlyOwner, if not nil, is the one whose machines those terms are for.
+	OnlyOwner *uint32
 	// RevokedGateway is the name of one that was revoked.
 	RevokedGateway string
 	// Swept says that it was time to age the unused files. Err says whether that was refused.
@@ -307,7 +309,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_ChecksOff:
 		l.pool.ChecksOff = op.ChecksOff
 	case *schema.Command_PutAccount:
-		return l.putAccount(op.PutAccount)
+		return l.putAnyAccount(op.PutAccount)
 	case *schema.Command_SignOut:
 		l.signOut(op.SignOut)
 	case *schema.Command_PutInvitation:
@@ -414,6 +416,11 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.banKey(op.KeyBan)
 	case *schema.Command_Leave:
 		return l.leave(op.Leave)
+	case *schema.Command_SetTerms:
+		return l.setTerms(command.Actor, op.SetTerms)
+	case *schema.Command_Sighting:
+		l.noteSighting(op.Sighting)
+		return nil
 	case *schema.Command_ComeBack:
 		return l.comeBack(WorkerID(op.ComeBack))
 	case *schema.Command_Vouch:

@@ -96,17 +96,26 @@ func (book *workerBook) ownerKey(name string) string {
 	if book.RulesVersion() < 2 {
 		return name
 	}
+	return foldOwnerName(name)
+}
+
+func foldOwnerName(name string) string {
 	return strings.ToLower(strings.Join(strings.Fields(name), " "))
+}
+
+func (book *workerBook) ownerID(name string) (id uint32, known bool) {
+	key := book.ownerKey(name)
+	if id, known := book.ownerIDs[key]; known {
+		return id, true
+	}
+	stored, known := book.findNumber(listKey(ownerNameList, key))
+	return uint32(stored), known
 }
 
 // ownerNamed adds the owner if it is new. The caller then gives it a worker.
 func (book *workerBook) ownerNamed(name string) (uint32, *schema.Owner) {
-	key := book.ownerKey(name)
-	if id, known := book.ownerIDs[key]; known {
+	if id, known := book.ownerID(name); known {
 		return id, book.owner(id)
-	}
-	if id, known := book.findNumber(listKey(ownerNameList, key)); known {
-		return uint32(id), book.owner(uint32(id))
 	}
 	id, owner := book.census.Owners, &schema.Owner{Name: name}
 	book.indexOwner(owner)

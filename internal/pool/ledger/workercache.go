@@ -168,11 +168,14 @@ func (book *workerBook) WorkerAtHand(id WorkerID) *Worker { return book.workers.
 type WorkerFilter struct {
 	Owner    string
 	Standing Standing
+	// AnySpelling takes the owner's name as an invitation does, whatever its case and spaces.
+	AnySpelling bool
 }
 
 // Passes reports whether a worker is one that a filter asks for.
 func (book *workerBook) Passes(w *Worker, f WorkerFilter) bool {
-	return (f.Owner == "" || f.Owner == w.OwnerName()) && (f.Standing == "" || f.Standing == book.Standing(w))
+	isOwned := f.Owner == "" || f.Owner == w.OwnerName() || f.AnySpelling && book.ownerKey(f.Owner) == book.ownerKey(w.OwnerName())
+	return isOwned && (f.Standing == "" || f.Standing == book.Standing(w))
 }
 
 // WorkersAfter yields, after an id, all the workers that pass a filter, and any others that it had to look at.

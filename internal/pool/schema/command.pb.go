@@ -129,6 +129,8 @@ type Command struct {
 	//	*Command_Vouch
 	//	*Command_Leave
 	//	*Command_ComeBack
+	//	*Command_SetTerms
+	//	*Command_Sighting
 	//	*Command_Found
 	//	*Command_NewEpoch
 	//	*Command_Halt
@@ -607,6 +609,24 @@ func (x *Command) GetComeBack() uint32 {
 	return 0
 }
 
+func (x *Command) GetSetTerms() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SetTerms); ok {
+			return x.SetTerms
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetSighting() *Sighting {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Sighting); ok {
+			return x.Sighting
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFound() *Found {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Found); ok {
@@ -1000,6 +1020,15 @@ type Command_ComeBack struct {
 	ComeBack uint32 `protobuf:"varint,141,opt,name=come_back,json=comeBack,proto3,oneof"`
 }
 
+type Command_SetTerms struct {
+	// Replaces those of the actor, which is an office.
+	SetTerms string `protobuf:"bytes,1650,opt,name=set_terms,json=setTerms,proto3,oneof"`
+}
+
+type Command_Sighting struct {
+	Sighting *Sighting `protobuf:"bytes,1651,opt,name=sighting,proto3,oneof"`
+}
+
 type Command_Found struct {
 	Found *Found `protobuf:"bytes,30,opt,name=found,proto3,oneof"`
 }
@@ -1195,6 +1224,10 @@ func (*Command_Vouch) isCommand_Op() {}
 func (*Command_Leave) isCommand_Op() {}
 
 func (*Command_ComeBack) isCommand_Op() {}
+
+func (*Command_SetTerms) isCommand_Op() {}
+
+func (*Command_Sighting) isCommand_Op() {}
 
 func (*Command_Found) isCommand_Op() {}
 
@@ -1473,6 +1506,59 @@ func (x *Votes) GetAbsences() []*Absence {
 	return nil
 }
 
+// Some workers were connected at a Unix time.
+type Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Workers       []uint32               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Sighting) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Sighting) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // How long a worker has been away, or zero if it is back.
 type Absence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1484,7 +1570,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1582,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1595,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Absence) GetWorker() uint32 {
@@ -1583,7 +1669,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1681,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1694,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1817,7 +1903,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1915,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1928,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -1874,7 +1960,7 @@ type AddCrate struct {
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1972,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1985,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -1946,7 +2032,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2044,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2057,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -2013,7 +2099,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2111,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2124,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2067,7 +2153,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2165,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2178,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2134,7 +2220,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2232,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2245,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2190,7 +2276,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2288,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2301,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2264,7 +2350,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2362,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2375,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2319,7 +2405,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2417,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2430,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2380,7 +2466,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2478,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2491,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2439,7 +2525,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2537,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2550,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2498,7 +2584,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2596,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2609,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2579,7 +2665,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2677,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2690,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2632,7 +2718,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2730,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2743,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2695,7 +2781,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2793,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2806,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -2763,7 +2849,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2861,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2874,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -2821,7 +2907,7 @@ type SubmitVariants struct {
 
 func (x *SubmitVariants) Reset() {
 	*x = SubmitVariants{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2919,7 @@ func (x *SubmitVariants) String() string {
 func (*SubmitVariants) ProtoMessage() {}
 
 func (x *SubmitVariants) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2932,7 @@ func (x *SubmitVariants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitVariants.ProtoReflect.Descriptor instead.
 func (*SubmitVariants) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitVariants) GetSet() uint64 {
@@ -2890,7 +2976,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2988,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3001,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Variant) GetForm() uint32 {
@@ -2949,7 +3035,7 @@ type Argument struct {
 
 func (x *Argument) Reset() {
 	*x = Argument{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3047,7 @@ func (x *Argument) String() string {
 func (*Argument) ProtoMessage() {}
 
 func (x *Argument) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3060,7 @@ func (x *Argument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Argument.ProtoReflect.Descriptor instead.
 func (*Argument) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Argument) GetIndex() uint32 {
@@ -3007,7 +3093,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3105,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3118,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -3082,7 +3168,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3180,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3193,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -3177,7 +3263,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3275,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3288,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -3251,7 +3337,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3349,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3362,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3312,7 +3398,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3410,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3423,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3374,7 +3460,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3472,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3485,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3434,7 +3520,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3532,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3545,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3486,7 +3572,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3584,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3597,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3547,7 +3633,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3645,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3658,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3643,7 +3729,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3741,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3754,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3738,7 +3824,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3836,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3849,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3851,7 +3937,7 @@ type Upheld struct {
 
 func (x *Upheld) Reset() {
 	*x = Upheld{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3949,7 @@ func (x *Upheld) String() string {
 func (*Upheld) ProtoMessage() {}
 
 func (x *Upheld) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3962,7 @@ func (x *Upheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upheld.ProtoReflect.Descriptor instead.
 func (*Upheld) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Upheld) GetSpan() uint64 {
@@ -3921,7 +4007,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4019,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4032,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3994,7 +4080,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4092,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4105,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Erased) GetObjects() []*Object {
@@ -4041,7 +4127,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4139,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4152,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -4104,7 +4190,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4202,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4215,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{41}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -4165,7 +4251,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4263,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4276,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{42}
+	return file_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -4227,7 +4313,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4325,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4338,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{43}
+	return file_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4273,7 +4359,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb0\x18\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x8a\x19\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4328,7 +4414,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0eforgot_workers\x18p \x01(\bH\x00R\rforgotWorkers\x12.\n" +
 	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12/\n" +
 	"\x05leave\x18\x8c\x01 \x01(\v2\x16.tidepool.schema.LeaveH\x00R\x05leave\x12\x1e\n" +
-	"\tcome_back\x18\x8d\x01 \x01(\rH\x00R\bcomeBack\x12.\n" +
+	"\tcome_back\x18\x8d\x01 \x01(\rH\x00R\bcomeBack\x12\x1e\n" +
+	"\tset_terms\x18\xf2\f \x01(\tH\x00R\bsetTerms\x128\n" +
+	"\bsighting\x18\xf3\f \x01(\v2\x19.tidepool.schema.SightingH\x00R\bsighting\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
 	"\x04halt\x18  \x01(\tH\x00R\x04halt\x12#\n" +
@@ -4374,7 +4462,10 @@ const file_command_proto_rawDesc = "" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\x125\n" +
-	"\babsences\x18\xae\x03 \x03(\v2\x18.tidepool.schema.AbsenceR\babsences\";\n" +
+	"\babsences\x18\xae\x03 \x03(\v2\x18.tidepool.schema.AbsenceR\babsences\"8\n" +
+	"\bSighting\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
+	"\aworkers\x18\x02 \x03(\rR\aworkers\";\n" +
 	"\aAbsence\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"\x9d\x06\n" +
@@ -4607,7 +4698,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_command_proto_goTypes = []any{
 	(Runs)(0),              // 0: tidepool.schema.Runs
 	(*Command)(nil),        // 1: tidepool.schema.Command
@@ -4615,146 +4706,148 @@ var file_command_proto_goTypes = []any{
 	(*DeleteRuns)(nil),     // 3: tidepool.schema.DeleteRuns
 	(*Searched)(nil),       // 4: tidepool.schema.Searched
 	(*Votes)(nil),          // 5: tidepool.schema.Votes
-	(*Absence)(nil),        // 6: tidepool.schema.Absence
-	(*Vote)(nil),           // 7: tidepool.schema.Vote
-	(*AddBatch)(nil),       // 8: tidepool.schema.AddBatch
-	(*AddCrate)(nil),       // 9: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),     // 10: tidepool.schema.LoseCrates
-	(*Tail)(nil),           // 11: tidepool.schema.Tail
-	(*Part)(nil),           // 12: tidepool.schema.Part
-	(*Folds)(nil),          // 13: tidepool.schema.Folds
-	(*Fold)(nil),           // 14: tidepool.schema.Fold
-	(*Witness)(nil),        // 15: tidepool.schema.Witness
-	(*Merges)(nil),         // 16: tidepool.schema.Merges
-	(*Merge)(nil),          // 17: tidepool.schema.Merge
-	(*Lose)(nil),           // 18: tidepool.schema.Lose
-	(*Finish)(nil),         // 19: tidepool.schema.Finish
-	(*Fail)(nil),           // 20: tidepool.schema.Fail
-	(*Chunk)(nil),          // 21: tidepool.schema.Chunk
-	(*Submit)(nil),         // 22: tidepool.schema.Submit
-	(*OpenSet)(nil),        // 23: tidepool.schema.OpenSet
-	(*SubmitVariants)(nil), // 24: tidepool.schema.SubmitVariants
-	(*Variant)(nil),        // 25: tidepool.schema.Variant
-	(*Argument)(nil),       // 26: tidepool.schema.Argument
-	(*StopSet)(nil),        // 27: tidepool.schema.StopSet
-	(*Configure)(nil),      // 28: tidepool.schema.Configure
-	(*Stop)(nil),           // 29: tidepool.schema.Stop
-	(*Enrol)(nil),          // 30: tidepool.schema.Enrol
-	(*Ban)(nil),            // 31: tidepool.schema.Ban
-	(*KeyBan)(nil),         // 32: tidepool.schema.KeyBan
-	(*Leave)(nil),          // 33: tidepool.schema.Leave
-	(*Vouch)(nil),          // 34: tidepool.schema.Vouch
-	(*Close)(nil),          // 35: tidepool.schema.Close
-	(*Recall)(nil),         // 36: tidepool.schema.Recall
-	(*Checked)(nil),        // 37: tidepool.schema.Checked
-	(*Upheld)(nil),         // 38: tidepool.schema.Upheld
-	(*Dissent)(nil),        // 39: tidepool.schema.Dissent
-	(*Erased)(nil),         // 40: tidepool.schema.Erased
-	(*Found)(nil),          // 41: tidepool.schema.Found
-	(*Trim)(nil),           // 42: tidepool.schema.Trim
-	(*Rescue)(nil),         // 43: tidepool.schema.Rescue
-	(*Fork)(nil),           // 44: tidepool.schema.Fork
-	(*KeeperFault)(nil),    // 45: tidepool.schema.KeeperFault
-	(*Blob)(nil),           // 46: tidepool.schema.Blob
-	(*Pack)(nil),           // 47: tidepool.schema.Pack
-	(*Account)(nil),        // 48: tidepool.schema.Account
-	(*Invitation)(nil),     // 49: tidepool.schema.Invitation
-	(*Activity)(nil),       // 50: tidepool.schema.Activity
-	(*Carried)(nil),        // 51: tidepool.schema.Carried
-	(*Failure)(nil),        // 52: tidepool.schema.Failure
-	(*Object)(nil),         // 53: tidepool.schema.Object
-	(*Subtree)(nil),        // 54: tidepool.schema.Subtree
-	(*Result)(nil),         // 55: tidepool.schema.Result
-	(*Order)(nil),          // 56: tidepool.schema.Order
-	(*Settings)(nil),       // 57: tidepool.schema.Settings
-	(*Set)(nil),            // 58: tidepool.schema.Set
-	(*ArchivedVotes)(nil),  // 59: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),         // 60: tidepool.schema.CheckKind
+	(*Sighting)(nil),       // 6: tidepool.schema.Sighting
+	(*Absence)(nil),        // 7: tidepool.schema.Absence
+	(*Vote)(nil),           // 8: tidepool.schema.Vote
+	(*AddBatch)(nil),       // 9: tidepool.schema.AddBatch
+	(*AddCrate)(nil),       // 10: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),     // 11: tidepool.schema.LoseCrates
+	(*Tail)(nil),           // 12: tidepool.schema.Tail
+	(*Part)(nil),           // 13: tidepool.schema.Part
+	(*Folds)(nil),          // 14: tidepool.schema.Folds
+	(*Fold)(nil),           // 15: tidepool.schema.Fold
+	(*Witness)(nil),        // 16: tidepool.schema.Witness
+	(*Merges)(nil),         // 17: tidepool.schema.Merges
+	(*Merge)(nil),          // 18: tidepool.schema.Merge
+	(*Lose)(nil),           // 19: tidepool.schema.Lose
+	(*Finish)(nil),         // 20: tidepool.schema.Finish
+	(*Fail)(nil),           // 21: tidepool.schema.Fail
+	(*Chunk)(nil),          // 22: tidepool.schema.Chunk
+	(*Submit)(nil),         // 23: tidepool.schema.Submit
+	(*OpenSet)(nil),        // 24: tidepool.schema.OpenSet
+	(*SubmitVariants)(nil), // 25: tidepool.schema.SubmitVariants
+	(*Variant)(nil),        // 26: tidepool.schema.Variant
+	(*Argument)(nil),       // 27: tidepool.schema.Argument
+	(*StopSet)(nil),        // 28: tidepool.schema.StopSet
+	(*Configure)(nil),      // 29: tidepool.schema.Configure
+	(*Stop)(nil),           // 30: tidepool.schema.Stop
+	(*Enrol)(nil),          // 31: tidepool.schema.Enrol
+	(*Ban)(nil),            // 32: tidepool.schema.Ban
+	(*KeyBan)(nil),         // 33: tidepool.schema.KeyBan
+	(*Leave)(nil),          // 34: tidepool.schema.Leave
+	(*Vouch)(nil),          // 35: tidepool.schema.Vouch
+	(*Close)(nil),          // 36: tidepool.schema.Close
+	(*Recall)(nil),         // 37: tidepool.schema.Recall
+	(*Checked)(nil),        // 38: tidepool.schema.Checked
+	(*Upheld)(nil),         // 39: tidepool.schema.Upheld
+	(*Dissent)(nil),        // 40: tidepool.schema.Dissent
+	(*Erased)(nil),         // 41: tidepool.schema.Erased
+	(*Found)(nil),          // 42: tidepool.schema.Found
+	(*Trim)(nil),           // 43: tidepool.schema.Trim
+	(*Rescue)(nil),         // 44: tidepool.schema.Rescue
+	(*Fork)(nil),           // 45: tidepool.schema.Fork
+	(*KeeperFault)(nil),    // 46: tidepool.schema.KeeperFault
+	(*Blob)(nil),           // 47: tidepool.schema.Blob
+	(*Pack)(nil),           // 48: tidepool.schema.Pack
+	(*Account)(nil),        // 49: tidepool.schema.Account
+	(*Invitation)(nil),     // 50: tidepool.schema.Invitation
+	(*Activity)(nil),       // 51: tidepool.schema.Activity
+	(*Carried)(nil),        // 52: tidepool.schema.Carried
+	(*Failure)(nil),        // 53: tidepool.schema.Failure
+	(*Object)(nil),         // 54: tidepool.schema.Object
+	(*Subtree)(nil),        // 55: tidepool.schema.Subtree
+	(*Result)(nil),         // 56: tidepool.schema.Result
+	(*Order)(nil),          // 57: tidepool.schema.Order
+	(*Settings)(nil),       // 58: tidepool.schema.Settings
+	(*Set)(nil),            // 59: tidepool.schema.Set
+	(*ArchivedVotes)(nil),  // 60: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),         // 61: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	2,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	44, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	45, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	5,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	12, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	13, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	19, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	20, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	35, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	16, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	18, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	45, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	8,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	9,  // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	10, // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	13, // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	14, // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	20, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	21, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	36, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	17, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	19, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	46, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	9,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	10, // 12: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	11, // 13: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
 	4,  // 14: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	21, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	46, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	47, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	42, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	43, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	22, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	28, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	22, // 15: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	47, // 16: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	48, // 17: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	43, // 18: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	44, // 19: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	23, // 20: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	29, // 21: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	3,  // 22: tidepool.schema.Command.delete_runs:type_name -> tidepool.schema.DeleteRuns
-	29, // 23: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	23, // 24: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	27, // 25: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	24, // 26: tidepool.schema.Command.submit_variants:type_name -> tidepool.schema.SubmitVariants
-	30, // 27: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	48, // 28: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	49, // 29: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	31, // 30: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	32, // 31: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	34, // 32: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	33, // 33: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	41, // 34: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	36, // 35: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	37, // 36: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	50, // 37: tidepool.schema.Command.note_activity:type_name -> tidepool.schema.Activity
-	40, // 38: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
-	51, // 39: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
-	48, // 40: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
-	0,  // 41: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
-	7,  // 42: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	6,  // 43: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	52, // 44: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	11, // 45: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	53, // 46: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	53, // 47: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	53, // 48: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	54, // 49: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	14, // 50: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	11, // 51: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	15, // 52: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	17, // 53: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	54, // 54: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	15, // 55: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	54, // 56: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	55, // 57: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	11, // 58: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	15, // 59: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	52, // 60: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	56, // 61: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	57, // 62: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	58, // 63: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	22, // 64: tidepool.schema.SubmitVariants.forms:type_name -> tidepool.schema.Submit
-	25, // 65: tidepool.schema.SubmitVariants.variants:type_name -> tidepool.schema.Variant
-	26, // 66: tidepool.schema.Variant.args:type_name -> tidepool.schema.Argument
-	29, // 67: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	57, // 68: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	59, // 69: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	60, // 70: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	39, // 71: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	38, // 72: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	7,  // 73: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	53, // 74: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
-	48, // 75: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	47, // 76: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	47, // 77: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	30, // 23: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	24, // 24: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	28, // 25: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	25, // 26: tidepool.schema.Command.submit_variants:type_name -> tidepool.schema.SubmitVariants
+	31, // 27: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	49, // 28: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	50, // 29: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	32, // 30: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	33, // 31: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	35, // 32: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	34, // 33: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	6,  // 34: tidepool.schema.Command.sighting:type_name -> tidepool.schema.Sighting
+	42, // 35: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	37, // 36: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	38, // 37: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	51, // 38: tidepool.schema.Command.note_activity:type_name -> tidepool.schema.Activity
+	41, // 39: tidepool.schema.Command.erased:type_name -> tidepool.schema.Erased
+	52, // 40: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	49, // 41: tidepool.schema.Command.end_rights:type_name -> tidepool.schema.Account
+	0,  // 42: tidepool.schema.DeleteRuns.runs:type_name -> tidepool.schema.Runs
+	8,  // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	7,  // 44: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	53, // 45: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	12, // 46: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	54, // 47: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	54, // 48: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	54, // 49: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	55, // 50: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	15, // 51: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	12, // 52: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	16, // 53: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	18, // 54: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	55, // 55: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	16, // 56: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	55, // 57: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	56, // 58: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	12, // 59: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	16, // 60: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	53, // 61: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	57, // 62: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	58, // 63: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	59, // 64: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	23, // 65: tidepool.schema.SubmitVariants.forms:type_name -> tidepool.schema.Submit
+	26, // 66: tidepool.schema.SubmitVariants.variants:type_name -> tidepool.schema.Variant
+	27, // 67: tidepool.schema.Variant.args:type_name -> tidepool.schema.Argument
+	30, // 68: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	58, // 69: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	60, // 70: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	61, // 71: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	40, // 72: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	39, // 73: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	8,  // 74: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	54, // 75: tidepool.schema.Erased.objects:type_name -> tidepool.schema.Object
+	49, // 76: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	48, // 77: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	48, // 78: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4806,6 +4899,8 @@ func file_command_proto_init() {
 		(*Command_Vouch)(nil),
 		(*Command_Leave)(nil),
 		(*Command_ComeBack)(nil),
+		(*Command_SetTerms)(nil),
+		(*Command_Sighting)(nil),
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),
 		(*Command_Halt)(nil),
@@ -4830,14 +4925,14 @@ func file_command_proto_init() {
 		(*Command_EndRights)(nil),
 		(*Command_Confirm)(nil),
 	}
-	file_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_command_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

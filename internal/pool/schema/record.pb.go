@@ -30,17 +30,20 @@ type Role int32
 const (
 	Role_ROLE_ANALYST  Role = 0
 	Role_ROLE_OPERATOR Role = 1
+	Role_ROLE_OFFICE   Role = 1650
 )
 
 // Enum value maps for Role.
 var (
 	Role_name = map[int32]string{
-		0: "ROLE_ANALYST",
-		1: "ROLE_OPERATOR",
+		0:    "ROLE_ANALYST",
+		1:    "ROLE_OPERATOR",
+		1650: "ROLE_OFFICE",
 	}
 	Role_value = map[string]int32{
 		"ROLE_ANALYST":  0,
 		"ROLE_OPERATOR": 1,
+		"ROLE_OFFICE":   1650,
 	}
 )
 
@@ -943,7 +946,10 @@ type Account struct {
 	// From version 7 on, the epoch in which it got its token.
 	TokenEpoch uint64 `protobuf:"varint,840,opt,name=token_epoch,json=tokenEpoch,proto3" json:"token_epoch,omitempty"`
 	// It has no token because the pool has lost writes, and not because an operator revoked it.
-	Lapsed        bool `protobuf:"varint,841,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Lapsed bool `protobuf:"varint,841,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// An office's: whose machines it has, and their terms as package terms encodes them.
+	Owner         string `protobuf:"bytes,1650,opt,name=owner,proto3" json:"owner,omitempty"`
+	Terms         string `protobuf:"bytes,1651,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1052,20 @@ func (x *Account) GetLapsed() bool {
 		return x.Lapsed
 	}
 	return false
+}
+
+func (x *Account) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Account) GetTerms() string {
+	if x != nil {
+		return x.Terms
+	}
+	return ""
 }
 
 // When a key made the first and the last of some seals. All is text as they have it, which sorts by time.
@@ -1853,8 +1873,10 @@ type Worker struct {
 	// Sealed blocks on which volunteers have contradicted it since it was last vouched for.
 	Objections []*Verdict `protobuf:"bytes,420,rep,name=objections,proto3" json:"objections,omitempty"`
 	// How long leaders have seen nothing of it, as they last noted. They do so only in a pool that has shrunk.
-	AwaySeconds   uint32       `protobuf:"varint,430,opt,name=away_seconds,json=awaySeconds,proto3" json:"away_seconds,omitempty"`
-	Unconfirmed   *Unconfirmed `protobuf:"bytes,840,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	AwaySeconds uint32       `protobuf:"varint,430,opt,name=away_seconds,json=awaySeconds,proto3" json:"away_seconds,omitempty"`
+	Unconfirmed *Unconfirmed `protobuf:"bytes,840,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// When a leader last noted that it was connected, in Unix seconds. Leaders do so only for offices' machines.
+	SeenAt        int64 `protobuf:"varint,1650,opt,name=seen_at,json=seenAt,proto3" json:"seen_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2091,13 @@ func (x *Worker) GetUnconfirmed() *Unconfirmed {
 		return x.Unconfirmed
 	}
 	return nil
+}
+
+func (x *Worker) GetSeenAt() int64 {
+	if x != nil {
+		return x.SeenAt
+	}
+	return 0
 }
 
 // A worker slipped on a first vote of a job, which is named by its first id.
@@ -6055,7 +6084,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
 	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xb2\x02\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xe0\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -6070,7 +6099,9 @@ const file_record_proto_rawDesc = "" +
 	"tokenStamp\x12 \n" +
 	"\vtoken_epoch\x18\xc8\x06 \x01(\x04R\n" +
 	"tokenEpoch\x12\x17\n" +
-	"\x06lapsed\x18\xc9\x06 \x01(\bR\x06lapsed\"G\n" +
+	"\x06lapsed\x18\xc9\x06 \x01(\bR\x06lapsed\x12\x15\n" +
+	"\x05owner\x18\xf2\f \x01(\tR\x05owner\x12\x15\n" +
+	"\x05terms\x18\xf3\f \x01(\tR\x05terms\"G\n" +
 	"\tSealDates\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
@@ -6137,7 +6168,7 @@ const file_record_proto_rawDesc = "" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xea\x06\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\x84\a\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -6169,7 +6200,8 @@ const file_record_proto_rawDesc = "" +
 	"objections\x18\xa4\x03 \x03(\v2\x18.tidepool.schema.VerdictR\n" +
 	"objections\x12\"\n" +
 	"\faway_seconds\x18\xae\x03 \x01(\rR\vawaySeconds\x12?\n" +
-	"\vunconfirmed\x18\xc8\x06 \x01(\v2\x1c.tidepool.schema.UnconfirmedR\vunconfirmed\"/\n" +
+	"\vunconfirmed\x18\xc8\x06 \x01(\v2\x1c.tidepool.schema.UnconfirmedR\vunconfirmed\x12\x18\n" +
+	"\aseen_at\x18\xf2\f \x01(\x03R\x06seenAt\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\"\xd5\x01\n" +
@@ -6545,10 +6577,11 @@ const file_record_proto_rawDesc = "" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06action\x18\x03 \x01(\tR\x06action*+\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action*=\n" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_ANALYST\x10\x00\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x01*h\n" +
+	"\rROLE_OPERATOR\x10\x01\x12\x10\n" +
+	"\vROLE_OFFICE\x10\xf2\f*h\n" +
 	"\tAssurance\x12\x16\n" +
 	"\x12ASSURANCE_STANDARD\x10\x00\x12\x14\n" +
 	"\x10ASSURANCE_STRICT\x10\x01\x12\x17\n" +

@@ -17,6 +17,9 @@ type Capacity struct {
 	DiskBytes   uint64
 	// ContractVersion is the newest that it can read, or zero if it has not said.
 	ContractVersion int
+	// TermsDigest and Resting are only for its office to see.
+	TermsDigest uint64
+	Resting     string
 }
 
 // Claims are what an agent says of itself when it connects. A colluder can claim anything.
