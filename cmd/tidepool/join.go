@@ -14,7 +14,7 @@ func newJoinCommand() *cobra.Command {
 	var foreground, unattended bool
 	var wordFile string
 	cmd := command("join INVITATION", "Lend this machine's spare time to a pool", "tidepool join INVITATION --cores 2 --hours 22:00-07:00", nil)
-	cmd.Long = cmd.Short + ".\n\nIt installs a service, or else runs here. tidepool agent set changes the terms later."
+	cmd.Long = cmd.Short + ", as a service if it can. tidepool agent set changes the terms."
 	cmd.Args = cobra.ArbitraryArgs
 	home := homeFlag(cmd)
 	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Considerate())))
