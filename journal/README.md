@@ -43,6 +43,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
 | | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
 | | [pairs-only-where-they-pay](pairs-only-where-they-pay.md) | When is a quorum of two worth its risk? |
+| | [colluders-recounted](colluders-recounted.md) | Do quicker first votes or slower searches help liars? |
 | | [third-votes](third-votes.md) | How do idle machines find a pair's wrong seal, at no cost to other jobs? |
 | | [paired](paired.md) | How does a fleet of one class take two runs a shard, and seal later? |
 | | [second-engine](second-engine.md) | How is a miscompile that the whole fleet shares found, without a gain for colluders? |
