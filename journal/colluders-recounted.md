@@ -34,4 +34,4 @@ The manual's formula expects 1.65 in each of the first two rows.
 
 **A wrong guess.** We blamed the last row on the slower searches. But without their higher cost the 1,000 jobs ended exactly as with it. We read the votes of four of the 13: each was a pair of two classes, in a job with no catch, and so with no search.
 A leader of 0.7.0 that was short of time took its leases for late, and bought third votes that no rule asked for: without searches it used 3.6 runs a shard, where this one uses 2.6.
-If every block had a pair, about 14 jobs in 1,000 would be wrong in either release. Third votes disputed all 13. The manual now states that risk, which it gave only for `paired`.
+If every block had a pair, the rules of either release would get 14 to 20 jobs in 1,000 wrong. Third votes disputed all 13. The manual now states that risk, which it gave only for `paired`.
