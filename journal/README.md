@@ -167,6 +167,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [flood-shared-work](flood-shared-work.md) | What can floods and scenarios share, with the same bits? |
 | | [flood-first-answers](flood-first-answers.md) | What can a study say before it has run? |
 | | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
+| | [flood-measures](flood-measures.md) | When does a measure pay, whom does it harm, and how is a loss checked by hand? |
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
 | | [frozen-method](frozen-method.md) | How does an old study still verify, once the model has changed? |

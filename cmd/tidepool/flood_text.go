@@ -16,6 +16,10 @@ import (
 
 // writeLosses writes a study's losses, with a column for each scenario.
 func writeLosses(w io.Writer, results *flood.Results) {
+	if results.Scenarios[0].OneMap != nil {
+		writeOneMap(w, results)
+		return
+	}
 	caveat := ""
 	if !report.IsCalibrated(results.Calibration) {
 		caveat = ", not calibrated"
@@ -55,10 +59,30 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		}
 		fmt.Fprintln(w)
 	}
-	if len(results.Scenarios) > 1 || results.Scenarios[0].Maps != nil {
+	for _, s := range results.Scenarios {
+		for _, levee := range s.Levees {
+			fmt.Fprintln(w, cli.Line(s.Name+": "+report.Holding(results, levee)))
+		}
+	}
+	if len(results.Scenarios) > 1 || results.Scenarios[0].Maps != nil || results.Scenarios[0].Levees != nil {
 		fmt.Fprintln(w)
 	}
 	writeAppraisals(w, results)
+}
+
+func writeOneMap(w io.Writer, results *flood.Results) {
+	money, one := report.Money(results.Currency), results.Scenarios[0].OneMap
+	fmt.Fprintf(w, "%s\n%s\n\n", cli.Line(fmt.Sprintf("%s: the flood of %s costs %s", results.Name, one.File, money.Exact(one.MeanLoss))), cli.Line(money.OneMap(one)))
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "with all as written\tdamaged\tstructures\tcontents\t")
+	for _, row := range report.Categories(&results.Scenarios[0]).Rows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t\n", cli.Line(row.Name), count(row.Damaged), cli.Line(money.Exact(row.Structure)), cli.Line(money.Exact(row.Contents)))
+	}
+	table.Flush()
+	fmt.Fprintln(w)
+	for _, fact := range report.Headline(results) {
+		fmt.Fprintf(w, "%s\n\n", cli.Line(fact.Text))
+	}
 }
 
 func writeAppraisals(w io.Writer, results *flood.Results) {

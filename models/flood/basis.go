@@ -32,9 +32,9 @@ func (b basis) ladder() []*Job { return slices.Concat(b.Flows, b.likeliest) }
 // In fast mode, even is the first of its flows jobs, and ladder all of them. In full mode both are its maps.
 type firstFloods struct{ even, ladder, maps, worst stage[[]*Job] }
 
-// floodKeys returns what decides each of those for a scenario. A job is read at one set of plots, so those count too.
+// floodKeys returns what decides each of those for a scenario. A job is read at one set of plots and levees, so those count too.
 func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash) {
-	flows = contract.HashOf(append(sim.Encode(holding(scenario.Site)), sim.Encode((*sim.Plots)(&scenario.Site.Plots))...))
+	flows = contract.HashOf(fmt.Append(append(sim.Encode(holding(scenario.Site)), sim.Encode((*sim.Plots)(&scenario.Site.Plots))...), scenario.HasLevees()))
 	likeliest = contract.HashOf(slices.Concat(flows[:], sim.Encode(&scenario.Peaks)))
 	return flows, likeliest, contract.HashOf(fmt.Append(likeliest[:], scenario.Site.Draws.Reaches))
 }
@@ -87,18 +87,19 @@ func (p planner) startBases(ctx context.Context, group *errgroup.Group, floods [
 	return bases
 }
 
-func (p planner) solveLadder(ctx context.Context, label string, site *sim.Site, ladder sim.Ladder) ([]*Job, error) {
+func (p planner) solveLadder(ctx context.Context, label string, site *sim.Site, ladder sim.Ladder, levees ...study.Levee) ([]*Job, error) {
 	file, inputs := flowsJob(site, ladder)
+	file.levees = levees
 	return p.runInParts(ctx, label, file, inputs)
 }
 
-func (p planner) solveFlows(ctx context.Context, label string, site *sim.Site, flows []float64) ([]*Job, error) {
-	return p.solveLadder(ctx, label, site, sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: len(flows), Chosen: flows})
+func (p planner) solveFlows(ctx context.Context, label string, site *sim.Site, flows []float64, levees ...study.Levee) ([]*Job, error) {
+	return p.solveLadder(ctx, label, site, sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: len(flows), Chosen: flows}, levees...)
 }
 
 // solveEven runs the first flows job of a scenario's site, which others may share.
 func (p planner) solveEven(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
-	jobs, err := p.solveLadder(ctx, scenario.Name+"-flows", &scenario.Site, p.study.Ladder)
+	jobs, err := p.solveLadder(ctx, scenario.Name+"-flows", &scenario.Site, p.study.Ladder, scenario.Levees...)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +112,7 @@ func (p planner) solveExtra(ctx context.Context, scenario *study.Scenario, solvi
 	if err != nil || p.study.ExtraSizes == 0 {
 		return nil, err
 	}
-	return p.solveFlows(ctx, scenario.Name+"-extra", &scenario.Site, extraFlows(floodsOf(even), p.study.ExtraSizes))
+	return p.solveFlows(ctx, scenario.Name+"-extra", &scenario.Site, extraFlows(floodsOf(even), p.study.ExtraSizes), scenario.Levees...)
 }
 
 // completeLadder adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
@@ -130,7 +131,7 @@ func (p planner) completeLadder(ctx context.Context, scenario *study.Scenario, s
 	}
 	var beyond []*Job
 	if len(flows) > 0 {
-		if beyond, err = p.solveFlows(ctx, scenario.Name+"-beyond", &scenario.Site, flows); err != nil {
+		if beyond, err = p.solveFlows(ctx, scenario.Name+"-beyond", &scenario.Site, flows, scenario.Levees...); err != nil {
 			return nil, err
 		}
 	}

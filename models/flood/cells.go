@@ -70,6 +70,7 @@ func (p planner) onCells(fitted subgrid.Choice, pilots []*Job) (*laidCells, erro
 		site := laid[key].Site(scenario.Site)
 		site.River.Settings.Tuning = fitted.Tuning
 		cells.layouts[i], cells.solved.Scenarios[i].Site = laid[key], site
+		cells.solved.Scenarios[i].Levees = leveesOn(laid[key], scenario.Levees)
 	}
 	return cells, nil
 }

@@ -3,6 +3,7 @@ package flood
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,9 @@ var draftPeriods = []float64{1.05, 2, 4, 10, 25, 100, 1000}
 
 // RunDraft computes one in about a tenth of the study's time, keeping its job folders under dir.
 func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner) (*Draft, error) {
+	if whole.OneMap {
+		return nil, errors.New("one map needs no draft, since no flood is solved; run the study without --draft")
+	}
 	p := planner{shortened(whole), dir, runner}
 	cells, err := p.onCells(subgrid.Untuned(whole.Subgrid), nil)
 	if err != nil {

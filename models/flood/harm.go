@@ -49,8 +49,11 @@ func (r *Results) addHarms() {
 	}
 }
 
-// isComparable reports whether every comparison from a scenario back to an earlier one has given a difference.
+// isComparable reports whether two scenarios have no levees, or else every comparison from one back to the other has given a difference.
 func (r *Results) isComparable(scenario, earlier int) bool {
+	if !r.Study.Scenarios[scenario].HasLevees() && !r.Study.Scenarios[earlier].HasLevees() {
+		return true
+	}
 	for scenario > earlier && r.Scenarios[scenario].Difference != nil {
 		scenario = r.Study.Scenarios[scenario].Against
 	}

@@ -47,9 +47,10 @@ type Job struct {
 	marks  spacedMarks
 
 	// cost is that of one of its floods, in floods on the study's own cells.
-	cost  float64
-	plots []sim.Plot // at which the study reads its floods
-	water []standing // of each shard
+	cost   float64
+	plots  []sim.Plot    // at which the study reads its floods
+	levees []study.Levee // likewise
+	water  []standing    // of each shard
 
 	// worked is the shards that a pool's runs so far amount to at least. It runs ahead of those that are done, which wait for all their votes.
 	worked float64
@@ -75,10 +76,11 @@ type jobFile struct {
 	} `toml:"limits"`
 	Outputs map[string]output `toml:"outputs"`
 
-	site          *sim.Site // the one that it floods, if any
-	tabled, rungs uint64    // as in Job
-	floods        *Job      // likewise
-	first         int       // the number of its first flood, for runInParts
+	site          *sim.Site     // the one that it floods, if any
+	levees        []study.Levee // whose water the study reads
+	tabled, rungs uint64        // as in Job
+	floods        *Job          // likewise
+	first         int           // the number of its first flood, for runInParts
 }
 
 type output struct {
@@ -166,7 +168,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 	file.Kernel, file.Inputs = "flood.wasm", map[string]any{}
 	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(file, inputs)>>10)
 	files := map[string][]byte{file.Kernel: Kernel}
-	job := &Job{Label: label, tabled: file.tabled, rungs: file.rungs, floods: file.floods}
+	job := &Job{Label: label, tabled: file.tabled, rungs: file.rungs, floods: file.floods, levees: file.levees}
 	if file.site != nil {
 		inputs, job.plots = maps.Clone(inputs), file.site.Plots
 		inputs[sim.SiteInput], job.cost = sim.Encode(file.site), costOf(s, file)

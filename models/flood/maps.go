@@ -66,7 +66,7 @@ func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field 
 
 // solveLikeliest solves a scenario's references in which the levees hold. Full mode has no other ladder, so it checks these.
 func (p planner) solveLikeliest(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
-	jobs, err := p.solveReferences(ctx, scenario.Name+"-maps", p.study.Mode, holding(scenario.Site), &scenario.Peaks, 0, len(sim.LikeliestPeriods(p.study.Mode)))
+	jobs, err := p.solveReferences(ctx, scenario.Name+"-maps", p.study.Mode, holding(scenario.Site), &scenario.Peaks, 0, len(sim.LikeliestPeriods(p.study.Mode)), scenario.Levees...)
 	if err != nil || p.study.Mode != sim.Full {
 		return jobs, err
 	}
@@ -89,8 +89,8 @@ func holding(site sim.Site) *sim.Site {
 }
 
 // solveReferences runs a maps job, or several if one could not hold the floods of so large a grid.
-func (p planner) solveReferences(ctx context.Context, label, mode string, site *sim.Site, peaks *sim.Peaks, first, end int) ([]*Job, error) {
-	file := jobFile{Args: []string{sim.Maps, mode}, Seed: "none", Shards: uint64(end - first), Outputs: rungOutputs(site), site: site, first: first}
+func (p planner) solveReferences(ctx context.Context, label, mode string, site *sim.Site, peaks *sim.Peaks, first, end int, levees ...study.Levee) ([]*Job, error) {
+	file := jobFile{Args: []string{sim.Maps, mode}, Seed: "none", Shards: uint64(end - first), Outputs: rungOutputs(site), site: site, levees: levees, first: first}
 	file.Outputs[sim.MapOutput] = output{Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat}
 	return p.runInParts(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(peaks)})
 }

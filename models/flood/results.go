@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -77,9 +78,13 @@ type Scenario struct {
 	// NewlyInTheSea counts the buildings that only a higher sea's ordinary tide reaches. They are priced.
 	NewlyInTheSea int `json:"newly_in_the_sea,omitempty"`
 	// FloodsSolved counts those of full mode's years. A year has one more for each reach that could fail in it.
-	FloodsSolved uint64     `json:"floods_solved,omitempty"`
-	Simulated    *Simulated `json:"simulated,omitempty"`
-	Reaches      []Reach    `json:"reaches,omitempty"`
+	FloodsSolved uint64       `json:"floods_solved,omitempty"`
+	Simulated    *Simulated   `json:"simulated,omitempty"`
+	Reaches      []Reach      `json:"reaches,omitempty"`
+	Levees       []LeveeHolds `json:"levees,omitempty"`
+	Categories   []Category   `json:"categories,omitempty"`
+	// OneMap is nil unless the study is of one. Its JSON then has that in place of every yearly figure.
+	OneMap *OneMap `json:"one_map,omitempty"`
 	// MapStep, in metres, is the most by which full mode's maps of depth can differ from its years.
 	MapStep   float64    `json:"map_step_m,omitempty"`
 	MapErrors []MapError `json:"map_errors,omitempty"`
@@ -105,6 +110,9 @@ type Scenario struct {
 	passed interface {
 		chance(cell int, depth float64) float64
 	} // in a year
+
+	priced   *damage.Portfolio // without the buildings that are left out
+	byPeriod []periodDepths
 
 	yearLoss []float64
 	weighted *weightedYears // in full mode
@@ -233,6 +241,11 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	}
 	r.addAppraisals()
 	r.addHarms()
+	r.addDamages(plan)
+	r.addLeveesHolding(plan)
+	if s.OneMap {
+		r.Scenarios[0].asOneMap()
+	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
 }

@@ -91,6 +91,8 @@ func laterLossIsNegligible(floods []solved, shares []float64, portfolio *damage.
 type curveWalk struct {
 	points []damage.Point
 	next   int
+	// asWritten takes each point's damage_pct, and not the mean of its draws.
+	asWritten bool
 }
 
 func (w *curveWalk) shareAt(depth float64) float64 {
@@ -102,10 +104,17 @@ func (w *curveWalk) shareAt(depth float64) float64 {
 	}
 	from := &w.points[w.next-1]
 	if w.next == len(w.points) {
-		return roughShare(from)
+		return w.share(from)
 	}
 	to := &w.points[w.next]
-	return roughShare(from) + (roughShare(to)-roughShare(from))*(depth-from.Depth)/(to.Depth-from.Depth)
+	return w.share(from) + (w.share(to)-w.share(from))*(depth-from.Depth)/(to.Depth-from.Depth)
+}
+
+func (w *curveWalk) share(p *damage.Point) float64 {
+	if w.asWritten {
+		return p.Share.Mode
+	}
+	return roughShare(p)
 }
 
 // roughShare is about the mean of a point's draws. None is below zero, so one around zero still loses something.

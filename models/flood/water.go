@@ -30,6 +30,8 @@ type standing struct {
 	depths []float64 // the flow, then the water above each one's ground
 	later  []float64 // that water, had the flood gone on
 	filmed []bool    // whether the site's film holds at each one that is wet
+	// overCrests has that for each of the job's levees.
+	overCrests []float64
 }
 
 func (s standing) flow() float64 { return s.depths[0] }
@@ -68,7 +70,9 @@ func (j *Job) SetWater(files [][]byte) error {
 	j.water = nil
 	for _, file := range files {
 		if flood, err := sim.ReadKept(file); err == nil { // or else CheckRows finds too few
-			j.water = append(j.water, standingAt(j.plots, flood))
+			water := standingAt(j.plots, flood)
+			water.overCrests = overCrests(j.levees, flood.AtEnd)
+			j.water = append(j.water, water)
 		}
 	}
 	return nil

@@ -76,7 +76,7 @@ func filesPerShard(portfolio *damage.Portfolio, files, years uint64) uint64 {
 func writeYears(s *study.Study, scenario *study.Scenario, dir, suffix string, earlier simulation, file jobFile, inputs map[string][]byte) (*Job, error) {
 	job, err := writeJob(s, dir, scenario.Name+suffix, file, inputs)
 	if err == nil {
-		job.ofBaseline, job.follows, job.maps = scenario.Name == study.Baseline && suffix != calmSuffix, earlier.Begun, scenario.Maps
+		job.ofBaseline, job.follows, job.maps = scenario.Name == study.Baseline && suffix != calmSuffix && !s.OneMap, earlier.Begun, scenario.Maps
 	}
 	return job, err
 }

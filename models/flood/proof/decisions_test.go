@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,5 +170,38 @@ value_factor = 2
 	checkSays(t, page, strconv.Itoa(want.WorseOff)+" buildings worse off</p>", "Who is worse off with wall", "-year loss from", "Average annual loss, not calibrated")
 	if dots := strings.Count(page, "a year more</title>"); dots != want.WorseOff {
 		t.Errorf("the map has %d of them", dots)
+	}
+}
+
+// brookPercent is every one of the brook's curves, by the metres above the floor.
+func brookPercent(depth float64) float64 {
+	return 10*min(max(depth+1, 0), 1) + 30*min(max(depth, 0), 1) + 20*min(max(depth-1, 0), 1)
+}
+
+func TestOneMapIsPricedBuildingByBuilding(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := brook.Mapped("level").Replace("study.toml", "damage_begins = 10\nfiles = { 10 = '10.asc', 100 = '100.asc' }", "file = '100.asc'").
+		Replace("study.toml", "years = 2000", "uncertainty = false")
+	results, read := proved(t, site, 0)
+	damages, total, shops := rowsOf(t, read("scenarios/baseline/damage.csv")), 0.0, 0.0
+	for i, b := range rowsOf(t, site["buildings.csv"]) {
+		depth := 103.5 - b.number("ground_m")
+		share := brookPercent(depth-b.number("found_ht")) / 100
+		checkNear(t, "a depth", damages[i].number("depth_m"), depth, 1e-4)
+		checkNear(t, "a structure's loss", damages[i].number("structure_loss"), share*b.number("val_struct"), 0.5)
+		checkNear(t, "the contents' loss", damages[i].number("contents_loss"), share*b.number("val_cont"), 0.5)
+		if total += share * (b.number("val_struct") + b.number("val_cont")); b["occtype"] == "SHOP" {
+			shops += share * b.number("val_cont")
+		}
+	}
+	checkNear(t, "the flood's loss", results.Scenarios[0].OneMap.MeanLoss, total, 2)
+	checkNear(t, "the shops' contents", results.Scenarios[0].Categories[1].Floods[0].Contents, shops, 1)
+	checkNear(t, "the same in the table", rowsOf(t, read("scenarios/baseline/categories.csv"))[1].number("contents_loss"), shops, 1)
+	checkSays(t, read(report.PageFile), "Loss from the flood of 100.asc", report.Money("USD").Short(total), "<td>"+report.Money("USD").Short(shops)+"</td></tr>")
+	for _, name := range []string{report.PageFile, report.ResultsFile} {
+		if yearly := regexp.MustCompile(`.{0,30}([Aa]nnual|a year|-year |eturn.period).{0,30}`).FindString(read(name)); yearly != "" {
+			t.Errorf("%s says %q", name, yearly)
+		}
 	}
 }

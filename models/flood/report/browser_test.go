@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 )
@@ -27,7 +28,7 @@ const faults = `(() => {
     ...all("svg text").filter(e => box(e).height < 10).map(e => "tiny: " + e.textContent),
     ...all(".chart text").filter(e => box(e).left < box(e.closest(".panel")).left).map(e => "clipped: " + e.textContent),
     ...pins.filter((a, i) => pins.slice(0, i).some(b => Math.hypot(a.x - b.x, a.y - b.y) < 16)).map(() => "hidden number"),
-    ...(pins.length == 10 ? [] : [pins.length + " numbers"]),
+    ...(pins.length == 20 ? [] : [pins.length + " numbers"]),
   ].join("; ");
 })()`
 
@@ -42,7 +43,14 @@ func TestThePageFitsAPhoneAndAPrintedPage(t *testing.T) {
 	for i := range 12 {
 		site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'all_floors_raised_by_%d_cm'\nraise_floors = %v\n", i+1, float64(i+1)/100))
 	}
-	results := run(t, site)
+	results := run(t, site.Append("study.toml", "cost = 123_456_789\n[economics]\ndiscount_rate = 0.03\nperiod = 50\n"))
+	// A measure that harms all has a second map, with ten more numbers.
+	measure, levee := &results.Scenarios[1], flood.LeveeHolds{Name: "the_levee_by_the_waterworks"}
+	measure.Harm.WorseOff, measure.Harm.Changes = len(measure.BuildingLoss), measure.BuildingLoss
+	for _, period := range []int{10, 25, 50, 100, 200, 500, 1000} {
+		levee.Floods = append(levee.Floods, flood.Holds{ReturnPeriod: period, Chance: 1, Assurance: new(0.995)})
+	}
+	measure.Levees = []flood.LeveeHolds{levee}
 	ctx, stop := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
 	defer stop()

@@ -41,6 +41,9 @@ func Describe(s *study.Study) []Fact {
 	facts := []Fact{
 		{"Years", fmt.Sprintf("%s, %s, in shards of %s, from the seed %s.", years, drawn, count(s.YearsPerShard), s.Seed)},
 	}
+	if s.OneMap {
+		facts = []Fact{{"Draws", fmt.Sprintf("%s, from the seed %s.", years, s.Seed)}}
+	}
 	if s.Scenarios[0].Maps != nil {
 		facts = append(facts, describeMaps(s)...)
 	} else {
@@ -53,6 +56,9 @@ func Describe(s *study.Study) []Fact {
 	facts = append(facts,
 		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
 		Fact{"Uncertainty", uncertainty})
+	for _, note := range s.CurveNotes {
+		facts = append(facts, Fact{"Contents", note})
+	}
 	facts = append(facts, slices.Concat(describeEvidence(s), describeUnread(s.Unread))...)
 	for _, scenario := range s.Scenarios {
 		if len(scenario.Changes) > 0 {
@@ -65,10 +71,17 @@ func Describe(s *study.Study) []Fact {
 func describeMaps(s *study.Study) (facts []Fact) {
 	floods := s.Scenarios[0].Maps.Floods
 	for _, m := range s.Scenarios[0].Maps.Given() {
-		facts = append(facts, Fact{"Flood map", fmt.Sprintf("%v years: %s, with water at %s buildings.", m.Period, m.File, count(m.Wet()))})
+		text := fmt.Sprintf("%s, with water at %s buildings.", m.File, count(m.Wet()))
+		if !s.OneMap {
+			text = fmt.Sprintf("%v years: %s", m.Period, text)
+		}
+		facts = append(facts, Fact{"Flood map", text})
 	}
 	if s.OffMaps > 0 {
 		facts = append(facts, Fact{"Off the maps", count(s.OffMaps) + " buildings lie beyond the maps, and count as dry."})
+	}
+	if s.OneMap {
+		return facts
 	}
 	return append(facts, Fact{"Between maps", fmt.Sprintf("A year's loss is linear in the logarithm of its return period. It is zero below %v years, and level beyond %v.",
 		floods[0].Period, floods[len(floods)-1].Period)})

@@ -60,7 +60,7 @@ func CheckFolder(dir string, s *study.Study) error {
 
 // resultNames returns the name of every file that a run may write for a scenario.
 func resultNames() []string {
-	names := []string{"palt.csv", "ept.csv", "buildings.csv", "buildings.geojson", "flood_probability.asc", "flood_probability.tif", "flood_probability.prj"}
+	names := []string{damageFile, categoriesFile, "palt.csv", "ept.csv", "buildings.csv", "buildings.geojson", "flood_probability.asc", "flood_probability.tif", "flood_probability.prj"}
 	for _, period := range sim.MapPeriods {
 		names = append(names, fmt.Sprintf("depth_%v.tif", period))
 	}
@@ -72,7 +72,7 @@ func removeEarlier(dir string, files map[string]func(io.Writer) error) (err erro
 	folders, _ := os.ReadDir(filepath.Join(dir, ScenariosFolder)) // a first run has none
 	for _, folder := range folders {
 		scenario := path.Join(ScenariosFolder, folder.Name())
-		if files[path.Join(scenario, "palt.csv")] == nil && !flood.HasRun(dir, folder.Name()) {
+		if files[path.Join(scenario, damageFile)] == nil && !flood.HasRun(dir, folder.Name()) {
 			continue
 		}
 		for _, name := range resultNames() {

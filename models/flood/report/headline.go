@@ -17,6 +17,9 @@ const namedBuildings = 5
 
 // Headline is what a reader must know beside the average annual loss. It needs only what results.json holds.
 func Headline(results *flood.Results) []Fact {
+	if results.Scenarios[0].OneMap != nil {
+		return slices.Concat(DescribeUnchecked(results.Unchecked), describeUnread(results.Unread))
+	}
 	var rarest []Fact
 	if results.Scenarios[0].AverageAnnualLoss == 0 {
 		rarest = describeRarest(results)

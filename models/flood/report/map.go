@@ -90,7 +90,10 @@ func newMaps(results *flood.Results, before []float64) maps {
 	if scale := results.Study.MapScale; scale > 0 {
 		m.ScalePercent, m.ScaleLabel = tenths(100*bar*scale*perLength/m.Width), fmt.Sprintf("%v %s", bar, results.Study.Length.Name)
 	}
-	largest := 0.01
+	largest, aYear := 0.01, " a year"
+	if results.Study.OneMap {
+		m.Zones, aYear = []zone{{"in this flood", 0, zones[0].colour}}, ""
+	}
 	for _, s := range results.Scenarios {
 		largest = max(largest, s.AverageAnnualLoss)
 	}
@@ -102,7 +105,7 @@ func newMaps(results *flood.Results, before []float64) maps {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
 			d := m.dotAt(b, 1.8+float64(32*math.Sqrt(loss/largest)), "")
 			if loss > 0 {
-				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))
+				d.Title = fmt.Sprintf("%s (%s): %s%s", b.ID, b.Occupancy, Money(results.Currency).Exact(loss), aYear)
 			}
 			drawn.Buildings = append(drawn.Buildings, d)
 		}

@@ -63,7 +63,7 @@ func writePage(w io.Writer, results *flood.Results, before []float64) error {
 	}
 	parsed, err := template.New("page").Funcs(template.FuncMap{
 		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict, "mixed": Mixed,
-		"harm": harmBeside, "calibrated": IsCalibrated, "appraised": Appraised, "pays": Verdict, "economics": DescribeEconomics,
+		"categories": Categories, "holds": holdsPercent, "harm": harmBeside, "calibrated": IsCalibrated, "appraised": Appraised, "pays": Verdict, "economics": DescribeEconomics,
 		"series": func(scenario int) int { return scenario % drawnScenarios }, "ordinal": func(index int) int { return index + 1 }, "peak": peak,
 	}).Parse(pageSource)
 	if err != nil {

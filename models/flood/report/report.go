@@ -39,6 +39,16 @@ func Files(results *flood.Results) map[string]func(io.Writer) error {
 const ScenariosFolder = "scenarios"
 
 func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
+	scenario, files := &results.Scenarios[index], map[string]func(io.Writer) error{}
+	if scenario.OneMap == nil {
+		files = yearlyFiles(results, index)
+	}
+	files[damageFile] = func(w io.Writer) error { return writeDamageCSV(w, results, scenario) }
+	files[categoriesFile] = func(w io.Writer) error { return writeCategoriesCSV(w, scenario) }
+	return files
+}
+
+func yearlyFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
 	s, scenario := results.Study, &results.Scenarios[index]
 	chances := results.WetChances(index)
 	files := map[string]func(io.Writer) error{

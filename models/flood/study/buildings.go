@@ -32,6 +32,7 @@ type Building struct {
 	X, Y                float64 // in the terrain's coordinates
 	Longitude, Latitude float64 // in WGS 84; NaN if nothing gives them
 	Value               float64 // structure and contents
+	Category            int     // among the study's
 }
 
 func (l *loader) buildings() error {
@@ -55,7 +56,7 @@ func (l *loader) buildings() error {
 	if l.file.Maps != nil {
 		water = l.onMaps
 	}
-	for _, step := range []func(*columns) error{l.identify, locate, water, l.appraise, l.classify, l.checkValues, l.priceContents} {
+	for _, step := range []func(*columns) error{l.identify, locate, water, l.openCurves, l.appraise, l.classify, l.checkValues, l.priceContents, l.categorise} {
 		if err := step(l.inventory); err != nil {
 			return err
 		}
@@ -66,7 +67,7 @@ func (l *loader) buildings() error {
 // nameColumns gives the inventory the columns that the study file says it has.
 func (l *loader) nameColumns(t *table.Table) error {
 	f := l.file.Buildings
-	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
+	known := []string{"id", "occtype", "category", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
 	for _, name := range slices.Sorted(maps.Keys(f.Columns)) {
 		if !slices.Contains(known, name) {
 			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
@@ -137,7 +138,8 @@ func (l *loader) appraise(c *columns) error {
 	}
 	floors := converted(c.numbers("found_ht", unit.about(minFloor), unit.about(maxFloor)), unit, metre)
 	onsets := converted(c.optional("begDamDep", unit.about(minOnset), unit.about(maxOnset)), unit, metre)
-	structures, contents := c.numbers("val_struct", 0, maxValue), c.numbers("val_cont", 0, maxValue)
+	structures := c.numbers("val_struct", 0, maxValue)
+	contents := l.readContents(c, structures)
 	if c.err != nil {
 		return c.err
 	}
@@ -179,11 +181,32 @@ func (l *loader) classify(c *columns) error {
 	return c.err
 }
 
+// categorise groups the buildings for their totals. No loss depends on that, so it passes over a column that cannot serve.
+func (l *loader) categorise(c *columns) error {
+	const mostCategories = 200
+	for _, column := range []string{"category", "st_damcat", "occtype"} {
+		names, err := c.Texts(column)
+		numbers := map[string]int{}
+		l.Categories = nil
+		for row, name := range names {
+			key := strings.ToUpper(name)
+			if _, known := numbers[key]; !known {
+				numbers[key], l.Categories = len(numbers), append(l.Categories, cmp.Or(name, "(none)"))
+			}
+			l.Buildings[row].Category = numbers[key]
+		}
+		if err == nil && len(numbers) <= mostCategories {
+			break
+		}
+	}
+	return nil
+}
+
 // checkValues refuses a value that is a marker, or out of all proportion to those of its type.
 func (l *loader) checkValues(c *columns) error {
 	buildings := l.baseline.Portfolio.Buildings
 	for _, column := range []string{"val_struct", "val_cont"} {
-		values, byType := c.numbers(column, 0, maxValue), make([][]int, len(l.baseline.Portfolio.Occupancies))
+		values, byType := c.optional(column, 0, maxValue), make([][]int, len(l.baseline.Portfolio.Occupancies))
 		for row, value := range values {
 			if isAllNines(value, 7) {
 				return c.Errorf(row, "%s %.0f looks like a marker for missing data", column, value)

@@ -69,10 +69,14 @@ func (l *loader) priceContents(c *columns) error {
 		}
 	}
 	const why = "%s does not say what the contents curve for %q is a percentage of. The USACE's curves for houses (RES1) are of the structure's value, and most others of the contents'. "
-	if hasHouses { // one line for all curves would most likely price these too low
+	switch {
+	case unsaid == "":
+	case l.curves.IsForeign:
+		l.need(`under [buildings]: contents_percent_of = "contents"`, why+"Say which in the study file, for the types in doubt", f.Curves, unsaid)
+	case hasHouses: // one line for all curves would most likely price these too low
 		l.need(fmt.Sprintf("in %s: a column percent_of, with structure or contents for each contents curve", f.Curves),
 			why+"If that table came from flood init, replace it with the one that flood init now writes. Otherwise add", f.Curves, unsaid)
-	} else if unsaid != "" {
+	default:
 		l.need(`under [buildings]: contents_percent_of = "contents"`,
 			why+"Give that table a column percent_of, with structure or contents. Or, if all its curves are alike, say which in the study file", f.Curves, unsaid)
 	}

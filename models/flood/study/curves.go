@@ -23,10 +23,7 @@ const (
 type occupancies map[string]*damage.Occupancy
 
 func (l *loader) readCurves() (occupancies, error) {
-	t, err := l.folder.table("buildings.curves", l.file.Buildings.Curves, "damage_pct")
-	if err != nil {
-		return nil, err
-	}
+	t := l.curves.Curves
 	c := &columns{Table: t}
 	names, parts := c.texts("occtype"), c.texts("part")
 	depths := c.metres("depth", minCurveDepth, maxHeight)
@@ -61,18 +58,17 @@ func (l *loader) readCurves() (occupancies, error) {
 	if row := slices.IndexFunc(curves, func(curve *damage.Curve) bool { return len(curve.Points) == 1 }); row >= 0 {
 		return nil, t.Errorf(row, "no other row is of the %s curve for %q", parts[row], names[row])
 	}
+	var err error
 	if l.bases, err = readBases(c); err != nil {
 		return nil, err
 	}
+	l.assumeBases()
 	return kinds, l.checkShapes(c, curves, depths)
 }
 
 // checkShapes refuses a curve that cannot be right. Those that no building uses may be as they like.
 func (l *loader) checkShapes(c *columns, curves []*damage.Curve, depths []float64) error {
-	used := map[string]bool{}
-	for _, name := range l.inventory.texts("occtype") {
-		used[strings.ToUpper(name)] = true
-	}
+	used := l.usedTypes()
 	names, parts := c.texts("occtype"), c.texts("part")
 	for row, curve := range curves {
 		at, _ := slices.BinarySearchFunc(curve.Points, depths[row], func(p damage.Point, depth float64) int { return cmp.Compare(p.Depth, depth) })
@@ -127,13 +123,13 @@ func (l *loader) readPoints(c *columns) []damage.Point {
 
 // readErrors adds the uncertainty of floors and values. Kinds that the file
 // lacks are dropped, so that no building is taken to be certain by accident.
-func (l *loader) readErrors(kinds occupancies) (occupancies, error) {
-	if l.file.Buildings.Occupancy == "" || !l.UncertaintyIncluded {
-		return kinds, nil
+func (l *loader) readErrors(kinds occupancies) (_ occupancies, err error) {
+	t := l.curves.Occupancy
+	if l.file.Buildings.Occupancy != "" && l.UncertaintyIncluded {
+		t, err = l.folder.table("buildings.occupancy", l.file.Buildings.Occupancy, "occtype")
 	}
-	t, err := l.folder.table("buildings.occupancy", l.file.Buildings.Occupancy, "occtype")
-	if err != nil {
-		return nil, err
+	if t == nil || err != nil {
+		return kinds, err
 	}
 	c := &columns{Table: t}
 	l.noteUnread(t)

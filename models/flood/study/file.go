@@ -47,6 +47,7 @@ type File struct {
 		Columns    map[string]string `toml:"columns"`
 		HeightUnit string            `toml:"height_unit"`
 		Curves     string            `toml:"curves"`
+		CurveUnit  string            `toml:"curve_unit"`
 		Occupancy  string            `toml:"occupancy"`
 
 		Datum             string `toml:"datum"`

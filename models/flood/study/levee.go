@@ -52,6 +52,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 	}
 	s.Site.River.Terrain, s.levees = l.built.Terrain, l.built
 	l.standBesideLevees(s, land)
+	l.noteCrests(s, land)
 	return nil
 }
 

@@ -84,7 +84,7 @@ func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float
 
 // readMaps takes the key that lists the files, and the table that may say where their damage begins.
 func (l *loader) readMaps(key string, files map[string]string, table string, begins *float64) (*Maps, error) {
-	floods, err := floodsNamed(key, files)
+	floods, err := l.floodsNamed(key, files)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ const (
 
 // mapsFile is the table [maps] of a study file.
 type mapsFile struct {
+	File   string            `toml:"file"`  // in place of those, one with no period
 	Files  map[string]string `toml:"files"` // by return period
 	Holds  string            `toml:"holds"`
 	Unit   string            `toml:"unit"`
@@ -90,7 +91,7 @@ func (l *loader) inDegrees() bool { return l.System != nil && l.System.Geographi
 func (l *loader) holdsLevels() bool { return strings.EqualFold(l.file.Maps.Holds, "level") }
 
 // floodsNamed returns the maps of a table of files, without their depths.
-func floodsNamed(key string, files map[string]string) (floods []MappedFlood, err error) {
+func (l *loader) floodsNamed(key string, files map[string]string) (floods []MappedFlood, err error) {
 	for _, text := range slices.Sorted(maps.Keys(files)) {
 		period, err := strconv.ParseFloat(text, 64)
 		if err != nil || !(period >= 1 && period <= maxPeriod) {
@@ -102,6 +103,11 @@ func floodsNamed(key string, files map[string]string) (floods []MappedFlood, err
 		floods = append(floods, MappedFlood{File: files[text], Period: period})
 	}
 	slices.SortFunc(floods, func(a, b MappedFlood) int { return cmp.Compare(a.Period, b.Period) })
+	if len(floods) == 1 && l.OneMap {
+		return floods, nil
+	} else if len(floods) == 1 && l.baseline.Maps == nil {
+		return nil, fmt.Errorf("the number of %s is 1, and one map cannot give a yearly loss; add another, or to price that flood alone, name it as maps.file", key)
+	}
 	return floods, checkBounds(bound{"the number of " + key, float64(len(floods)), minMaps, maxMaps})
 }
 
@@ -114,7 +120,7 @@ func (l *loader) mapFrame() (err error) {
 	if l.elevation, err = lengthUnit("maps.unit", f.Unit); err != nil {
 		return err
 	}
-	floods, err := floodsNamed("maps.files", f.Files)
+	floods, err := l.floodsNamed("maps.files", f.Files)
 	if err != nil {
 		return err
 	}

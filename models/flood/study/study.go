@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
+	"github.com/tidepool-compute/tidepool/models/flood/curvefile"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -71,6 +72,8 @@ type Study struct {
 	Reaches             []string // the names of a site's
 	Calm                Calm
 	Buildings           []Building
+	Categories          []string // of the buildings
+	CurveNotes          []string // what was taken from another program's curves
 	Ladder              sim.Ladder
 	Subgrid             int        // the terrain's cells along one of the solver's
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
@@ -78,6 +81,7 @@ type Study struct {
 	UncertaintyIncluded bool
 	PeakUnit            Unit     // of the gauge's record, if there is one
 	PeakNotes           []string // what became of the peaks that the USGS flagged
+	OneMap              bool     // whether it prices one flood that has no return period. Each of its Years is then a draw of that.
 	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
 	Surveyed            []Point
 	Observed            []Observation
@@ -96,6 +100,7 @@ type Scenario struct {
 	Site      sim.Site
 	Peaks     sim.Peaks
 	Portfolio damage.Portfolio
+	Levees    []Levee
 	Maps      *Maps // nil if the solver makes the floods
 
 	Against     int      // the index of the scenario that it is compared with, which comes before it
@@ -119,6 +124,7 @@ type loader struct {
 	folder    *folder
 	elevation Unit
 	inventory *columns
+	curves    curvefile.Tables
 	datum     crs.Heights // the first vertical datum that a file names
 	grounds   grounds
 	underSea  []bool    // for each cell, as the baseline's floods start
@@ -153,9 +159,9 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
+			return []func() error{l.oneMap, l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.datums, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics, l.noteReaches}
 	})
 }
 

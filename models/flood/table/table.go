@@ -23,6 +23,7 @@ type Table struct {
 	header    []string
 	rows      [][]string
 	lines     []int
+	places    []string     // of the rows, if it is Made
 	features  bool         // the rows are a GIS layer's
 	numeric   map[int]bool // the columns in which the layer stores no text
 }
@@ -93,6 +94,9 @@ func (t *Table) Len() int { return len(t.rows) }
 
 // Place names a row as an editor, a spreadsheet or a GIS counts it.
 func (t *Table) Place(row int) string {
+	if t.places != nil {
+		return t.places[t.lines[row]-1]
+	}
 	if t.features {
 		return fmt.Sprint("feature ", t.lines[row])
 	}

@@ -47,11 +47,11 @@ class Study:
         return pd.json_normalize(rows)
 
     def table(self, name: str, scenario: str = "baseline") -> pd.DataFrame:
-        """Return one of a scenario's tables: "buildings", "ept" or "palt"."""
+        """Return one of a scenario's tables: "buildings", "damage", "categories", "ept" or "palt"."""
         import pandas as pd
 
         path = self._path(scenario, f"{name}.csv")
-        return pd.read_csv(path, dtype={"id": str, "occtype": str}, keep_default_na=False, na_values=[""], float_precision="round_trip")
+        return pd.read_csv(path, dtype={"id": str, "occtype": str, "category": str}, keep_default_na=False, na_values=[""], float_precision="round_trip")
 
     def flood_probability(self, scenario: str = "baseline") -> Array:
         """Return each cell's chance of being wet in a year, with the north first, and NaN where there is no terrain."""

@@ -1,0 +1,37 @@
+# Judging a measure, and finding a bad record
+
+## The problem
+
+A study was tried as a new user would, beside HEC-FDA and FloodAdapt. A buy-out had to be faked by raising floors by 100 ft. Nothing said whether a measure pays or whom it harms, and no building's loss could be checked by hand. All that follows is computed from floods and years that a study already has, so no kernel or contract changed.
+
+## Benefit and cost
+
+Commit 9a120605 had an appraisal with two faults. Its verdict left out most of the measured errors, and a measure that was set against another was charged its whole cost for only its further saving. Now the span is the record's range with the sum of the measured errors added at each end. The range already holds the margin of sampling, so that counts twice; at Muncie it is $1,090 of $787,000.
+
+A rival's cost is taken off, so each `cost` must be a whole cost. One who adds a buy-out to a levee may well give only the buy-out's. That is refused where it shows, which is when the larger measure costs no more than its part. The verdict between rivals is `better` and not `pays`, since both may lose money. Future years were left out.
+
+## Who is worse off
+
+| A building is worse off if its loss rises | Muncie's higher levee harms |
+|---|---|
+| at all | 342 |
+| by over 1% | 336 |
+| **by over 1% and $1 a year** | 265 |
+
+The 1% is there because two terrains have their floods solved at different sizes. The first version compared only the seven headline periods, and so missed the very rise that had been reported: $37.0M to $48.2M at 250 years. It now takes every row of the exceedance table. With one scale for both colours, the map's harmed buildings were specks beside the spared ones, so each colour has its own.
+
+## The chance that a levee holds
+
+The first version compared the water beside a levee with its crest. It gave Muncie's higher levee an assurance of 99% for the 200-year flood, which costs $33M with the levee and $35M without. The water comes by another way. New levees now also fail once their buildings lose half of what they would without them, and that figure is 30%.
+
+The levels are read from the kept floods while the buildings' are. The seven maps would have needed no plumbing, but they lie a factor of two apart in period, and the level bends just where a levee is topped. Fast mode's 80 floods are closest there. Full mode has only its 15 reference floods, in which all peaks are equally rare.
+
+## Damage by return period
+
+The years' losses by building, period and part would need a new output of the kernel, and could not be checked by hand. So the table prices each period's depths with every input as it is written. On four FEMA grids of Philadelphia, its 379 losses are within 0.001% of Delft-FIAT's, and the 100-year map alone costs $17,771,042 against $17,771,041.
+
+One map is priced as a flood that comes every year, which seals and verifies like any study. A local command would have been simpler, and could not be proved. Its results drop every yearly name, so that none is read as an average annual loss.
+
+## Other programs' curves
+
+Both files are turned into the study's own table, so one set of checks serves all three formats. Muncie's own HEC-FDA file gives the same average as the tables that were made from it, $3,378,606, and go-consequences' curves give $4,167,429. Neither file can say that the Corps' contents curves for houses are percentages of the structure's value. HEC-FDA's show it by a ratio of 100, and go-consequences' by their source. go-consequences' file has no ratios.
