@@ -46,7 +46,7 @@ The daily check now reads the log. It flushes the store, and drops the log up to
 
 The simulator now lets one member fall behind, and then damages each of the others in its own way. It also has checks find flaws in any number of stores. It leaves a store alone if the sound member is older than that member's log, since the pool then rightly waits.
 
-**Still open.** If the only sound store is older than the leader's log, the pool waits for a restore. [A fresh hole](bugs/fresh-hole-costs-a-vote.md) costs the vote.
+**Still open.** If the only sound store is older than the leader's log, the pool waits for a restore. [A fresh hole](bugs/fresh-hole-costs-a-vote.md) can cost the vote.
 
 ## Leads that were followed
 

@@ -88,7 +88,10 @@ func (n *Node) bootLog() (found wal.Found, damage, err error) {
 func (n *Node) bootStore(found wal.Found) error {
 	store, at, err := n.openOwnStore()
 	if errors.Is(err, ErrDamaged) {
-		return n.bootWithoutStore(cmp.Or(found.Shortened, err), found.Note, at)
+		if found.Shortened != nil {
+			err = holeError{found.Shortened}
+		}
+		return n.bootWithoutStore(err, found.Note, at)
 	} else if err != nil {
 		return err
 	}

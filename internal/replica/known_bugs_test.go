@@ -29,6 +29,7 @@ func TestKnownBug_rollback_undoes_revocation(t *testing.T) {
 	}
 }
 
+// Damage to a header, or to the last batch, leaves the log's end and its vote in doubt.
 func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
 	g := startGroup(t, 3)
 	g.write(20, 1000)
@@ -38,7 +39,7 @@ func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(damaged.cfg.Dir, "log", "*.log"))
 	data, err := os.ReadFile(slices.Max(paths))
 	must(t, err)
-	data[len(data)*7/8] ^= 0xff
+	data[20] ^= 0xff
 	must(t, os.WriteFile(slices.Max(paths), data, 0o600))
 	g.start(damaged, sound)
 	if time.Sleep(8 * time.Second); g.leaderNow() == nil {

@@ -71,6 +71,9 @@ type Hello struct {
 	Differences int `json:"differences,omitempty"`
 	// Damage is what the sender knows against its store.
 	Damage Damage `json:"damage,omitzero"`
+	// WantsCheckpoint says that the sender has a hole in its log. Checkpoint is the answer to that.
+	WantsCheckpoint bool   `json:"wants_checkpoint,omitempty"`
+	Checkpoint      []byte `json:"checkpoint,omitempty"`
 	// Reached is as in [Config].
 	Reached bool `json:"reached,omitempty"`
 	// Hindered says that the sender knows of something else that would make its work fail if it led.

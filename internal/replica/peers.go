@@ -114,6 +114,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.History = n.history().since(p.hello.History)
 	m.Hello.FromCopies = n.fromCopies
 	m.Hello.Damage, m.Hello.Claim = n.damage(), n.claim()
+	m.Hello.WantsCheckpoint, m.Hello.Checkpoint = n.wantsCheckpoint(), n.checkpointFor(p)
 	n.describeLinks(m.Hello, p)
 	n.tellDate(m.Hello)
 	if seen := n.markOf(p.stamp.ID); seen != nil {

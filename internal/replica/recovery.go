@@ -89,6 +89,7 @@ func (n *Node) recover() {
 		}
 	}
 	n.retakeVote()
+	n.borrowCheckpoint()
 }
 
 func (n *Node) checkStillMember() {

@@ -14,6 +14,7 @@
 
 - A reader could refuse only a false end that a false entry follows. But a tool that reads a stream would still show the input cut short, so a forger could hide its last rows.
 - A pool could read each input of a new job twice. Every export would pay for that, and stand still for minutes before a large input.
+- A pool could wrap every input of a new job, unread. But readers hold a wrapped input in memory, and refuse over 4 GiB of them, so sound large exports would stop replaying.
 - A note at the upload cannot be made from one chunk, since the checksum runs from the start of the file.
 
 **Test.** `scenarios/known-bug-pool-export-is-refused-by-its-own-replay.py` is expected to fail.
