@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/web/folder"
 )
 
@@ -80,6 +81,9 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			if !errors.Is(err, ErrNeedsChunks) {
 				c.passOver(gateway)
 				status, message = http.StatusBadGateway, ErrUnavailable.Error()
+			}
+			if refused, ok := errors.AsType[*pki.TunnelRefusal](err); ok {
+				message = refused.Reason
 			}
 			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || errors.Is(context.Cause(ctx), errSilent) {
 				if tries > 1 && r.Method == http.MethodGet {

@@ -91,6 +91,8 @@ type Finding struct {
 // Diagnosis is the findings of all checks.
 type Diagnosis struct {
 	Findings []Finding `json:"findings"`
+	// Date is what most of the coordinators' clocks say.
+	Date time.Time `json:"date,omitzero"`
 }
 
 // AuditEntry records who did what.

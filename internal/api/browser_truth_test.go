@@ -30,10 +30,11 @@ func TestAFailureNamesItsDeedAndIsNotLeftForTheNextPerson(t *testing.T) {
 	b.finds(failureText, doubt)
 	b.click(".title > a")
 	b.finds(listedNames, job)
-	b.finds(failureText, doubt)
+	b.finds(failureText, "")
 
 	b.click(".name a")
-	b.shows("Manage")
+	b.submit("pause", "")
+	b.shows("was not sent")
 	p.operator.run("account", "token", "analyst")
 	b.signIn(p.Operator.Token)
 	b.shows("Health")

@@ -12,7 +12,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -25,24 +24,28 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	var stores storeReports
 	var inspecting sync.WaitGroup
 	inspecting.Go(func() { stores.reports, stores.silent = s.node.Objects().Inspect(c.Context()) })
+	var otherClocks map[string]replica.ClockReading
+	inspecting.Go(func() { otherClocks = s.otherClocks(c.Context()) })
 	status := s.node.Replica().RollCall(c.Context())
 	inspecting.Wait()
 	stores.members = status.Members
 	coordinators, health := viewCoordinators(status), s.node.Health()
 	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
-	gateways, clocks := s.heardGateways(), checkClocks(status, time.Now(), s.node.Date())
+	gateways, clocks := s.heardGateways(), checkClocks(status, otherClocks, time.Now(), s.node.Date())
 	thin, troubles := s.node.GatewayTroubles()
 	slices.Sort(thin)
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()
-	if err := cmp.Or(fleetErr, jobsErr); err != nil {
+	owners, ownersErr := s.owners.get(s, "", s.largestOwners)
+	if err := cmp.Or(fleetErr, jobsErr, ownersErr); err != nil {
 		return nil, err
 	}
 	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
-		return client.Diagnosis{Findings: []client.Finding{
+		load := d.Load()
+		return client.Diagnosis{Date: s.node.Date().UTC(), Findings: []client.Finding{
 			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways, thin, troubles), checkRules(l, coordinators), checkStates(status), clocks, keys,
-			checkArithmetic(l, health, s.node.Date()), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
-			checkEngines(l, s.node.Date()), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health, thin),
+			checkArithmetic(l, health, s.node.Date()), checkStores(health, stores), checkProgress(health), checkFleet(fleet, owners, load), checkTrust(l, fleet), jobs,
+			checkEngines(l, s.node.Date()), checkResults(l, d.PostponedRechecks()), checkLimit(load, health, thin),
 		}}, nil
 	})
 }
@@ -92,13 +95,6 @@ func checkCoordinators(coordinators []client.Coordinator, status replica.Status)
 	return finding(client.Fine, "coordinators", "all %d are up, and any %d may fail", len(coordinators), spare)
 }
 
-func checkFleet(fleet client.Fleet) client.Finding {
-	if fleet.Owners < quorum.Full {
-		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", quorum.Full, fleet.Owners)
-	}
-	return finding(client.Fine, "fleet", "%d of %d workers are connected, from %d owners", fleet.Connected, fleet.Enrolled, fleet.Owners)
-}
-
 func checkTrust(l *ledger.Ledger, fleet client.Fleet) client.Finding {
 	if l.Noisy() {
 		return finding(client.Warning, "trust", "so many workers are wrong now and then that every block takes at least three votes: "+
@@ -142,7 +138,7 @@ func checkResults(l *ledger.Ledger, postponedRechecks int) client.Finding {
 		return finding(client.Problem, "results", "%s", objections)
 	}
 	for _, j := range slices.Backward(disputed) {
-		if time.Since(timeOf(j.Dispute().Time)) < disputeWarning {
+		if time.Since(timeOf(j.Dispute().Time)).Abs() < disputeWarning {
 			return finding(client.Warning, "results", "job %s of %s was disputed, and is deleted: whoever was given its result must be told",
 				ledger.JobName(j.ID()), j.Order().Analyst)
 		}

@@ -141,7 +141,8 @@ func sessionAccount(l *ledger.Ledger, cookie string, now time.Time) *schema.Acco
 	fields := strings.SplitN(cookie, ":", 3)
 	expires, err := strconv.ParseInt(fields[0], 10, 64)
 	account := l.Account(fields[len(fields)-1])
-	if err != nil || now.Unix() >= expires || len(account.GetTokenHash()) == 0 || !hmac.Equal([]byte(cookie), []byte(session(l, account, expires))) {
+	isDatedAhead := expires > now.Add(2*sessionLife).Unix() // by clocks that were wrong
+	if err != nil || now.Unix() >= expires || isDatedAhead || len(account.GetTokenHash()) == 0 || !hmac.Equal([]byte(cookie), []byte(session(l, account, expires))) {
 		return nil
 	}
 	return account

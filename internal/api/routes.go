@@ -104,6 +104,7 @@ var routes = []route{
 	{http.MethodGet, "/jobs/{job}/kept/{output}/digests", analysts | page, (*server).getKeptDigests},
 	{http.MethodGet, "/jobs/{job}/kept/{output}/{shard}", analysts | page, (*server).getKeptFile},
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
+	{http.MethodGet, "/jobs/{job}/table", analysts | page, (*server).getSweepTable},
 	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
 	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},
 	{http.MethodPut, "/jobs/{job}/private-report", analysts, ofOwnJob((*server).putReport)},

@@ -42,6 +42,8 @@ type Options struct {
 	FirstTokenHash contract.Hash
 	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.
 	NodeKeys func() []client.NodeKeys
+	// Clocks, if set, returns by name what the clocks of the gateways and keepers say, and those of any silent coordinators that still answer.
+	Clocks func(ctx context.Context, silent []replica.Member) map[string]replica.ClockReading
 	// SpoolFolder is where slow downloads wait to be sent. If it is empty, that is the temporary folder.
 	SpoolFolder string
 	Logger      *slog.Logger

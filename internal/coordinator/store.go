@@ -39,7 +39,7 @@ func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) e
 	}
 	c.objects, err = objects.Open(context.Background(), objects.Config{
 		Name: config.Replica.Name, Folder: folder, Bucket: bucket, Inventory: inventory,
-		Group: c.group, CheckLedger: c.host.CheckDisk, TLS: config.Replica.TLS, Logger: config.Logger,
+		Group: c.group, Date: c.Date, CheckLedger: c.host.CheckDisk, TLS: config.Replica.TLS, Logger: config.Logger,
 		Address: bucketAddress{c}, GroupID: func() uint64 { return c.host.Holding().Group },
 		Lead: func(ctx context.Context) error {
 			return c.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -29,6 +31,11 @@ const (
 
 // errSecondAddress means that the gateway reaches this coordinator under another address already.
 var errSecondAddress = errors.New("already linked under another address")
+
+type linkFailure struct {
+	err error
+	at  time.Duration
+}
 
 // dialAll keeps dialling the coordinators that are known, and no others. The caller holds g.mu.
 func (g *Gateway) dialAll() {
@@ -52,6 +59,9 @@ func (g *Gateway) dialAll() {
 func (g *Gateway) whyNoLeader() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if clash := g.datesClash.Load(); len(g.links) == 0 && clash != nil && uptime()-clash.at < dialTimeout {
+		return fmt.Sprintf("the gateway reaches no coordinator, since its clock or theirs is wrong: %v", clash.err)
+	}
 	if len(g.links) == 0 {
 		return "the gateway finds no leader, as it reaches none of the coordinators that it knows of: they are down or cut off, " +
 			"or were all replaced while it was away, and then its node.toml needs the new ones"
@@ -77,6 +87,9 @@ func (g *Gateway) keepLink(ctx context.Context, address string) {
 		err := g.runLink(ctx, address)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, pki.ErrExpired) {
+			g.datesClash.Store(&linkFailure{err, uptime()})
 		}
 		if uptime()-began > dialTimeout+wire.LinkHeartbeat {
 			pause, complained = firstRedial, false
@@ -118,10 +131,11 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	header := padding()
 	maps.Copy(header, g.pool.Header())
 	//nolint:bodyclose // Dial owns the body
-	l.conn, _, err = socket.Dial(dialCtx, http.Client{Transport: transport}, "wss://"+address+wire.LinkPath, header)
+	conn, response, err := socket.Dial(dialCtx, http.Client{Transport: transport}, "wss://"+address+wire.LinkPath, header)
 	if err != nil {
-		return err
+		return cmp.Or(g.config.Identity.ExpiredFor(l.name, response), err)
 	}
+	l.conn = conn
 	defer l.conn.HangUp()
 	l.conn.SetReadLimit(wire.MaxLinkFrameBytes)
 	go g.keepAlive(l)

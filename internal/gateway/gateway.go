@@ -86,8 +86,10 @@ type Gateway struct {
 	// noting is held while a list of coordinators goes to the directory, so that an older one never follows a newer. Take it before mu.
 	noting sync.Mutex
 
-	mu          sync.Mutex
-	dialers     map[string]context.CancelFunc // by address
+	mu      sync.Mutex
+	dialers map[string]context.CancelFunc // by address
+	// datesClash is the last link that failed for an expired certificate.
+	datesClash  atomic.Pointer[linkFailure]
 	dialling    sync.WaitGroup
 	links       map[string]*link // by the key that each coordinator makes as it starts, since a replaced host that boots again has another's name
 	leader      *leader          // nil while there is none

@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // callers notes which keys other nodes show to a coordinator, and what they know of their pool. It is safe for concurrent use.
@@ -23,6 +24,8 @@ type callers struct {
 	heard map[[2]string]*caller // by name and role
 	// memories are the last that each gateway and keeper has told of, by name.
 	memories map[string]peer.Memory
+	// dates are the last that each has told of, by name.
+	dates map[string]replica.ClockReading
 }
 
 // A caller counts while it has a request open, as a link is, and for a moment after one, as between a keeper's greetings.
@@ -33,7 +36,8 @@ type caller struct {
 }
 
 func newCallers(name string, authority *pki.Authority) *callers {
-	return &callers{own: client.NodeKeys{Name: name, Role: string(pki.Coordinator), Keys: authority.KeysID()}, heard: map[[2]string]*caller{}, memories: map[string]peer.Memory{}}
+	return &callers{own: client.NodeKeys{Name: name, Role: string(pki.Coordinator), Keys: authority.KeysID()}, heard: map[[2]string]*caller{}, memories: map[string]peer.Memory{},
+		dates: map[string]replica.ClockReading{}}
 }
 
 func (c *callers) watch(next http.Handler) http.Handler {
@@ -42,6 +46,9 @@ func (c *callers) watch(next http.Handler) http.Handler {
 		// A gateway passes a stranger's headers on.
 		if memory, told := peer.MemoryIn(r); told && r.Header.Get(gateway.PublicHeader) == "" {
 			c.remember(from.Name, memory)
+		}
+		if date, told := peer.DateIn(r); told && from.Role != pki.Coordinator && r.Header.Get(gateway.PublicHeader) == "" {
+			c.noteDate(from.Name, date)
 		}
 		who := [2]string{from.Name, string(from.Role)}
 		c.count(who, pki.KeysIDOf(r.TLS), +1)

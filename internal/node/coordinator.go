@@ -79,7 +79,7 @@ func (s *server) startCoordinator() error {
 	callers := newCallers(s.config.Name, authority)
 	public, witnesses := api.New(s.ctx, c, api.Options{
 		SigningKey: authority.SigningKey, Keys: authority.History, Authority: authority.Certificate().Raw,
-		FirstPin: identity.FirstPin(), FirstTokenHash: s.config.Coordinator.OperatorTokenHash, NodeKeys: callers.list, SpoolFolder: s.config.Data, Logger: s.log,
+		FirstPin: identity.FirstPin(), FirstTokenHash: s.config.Coordinator.OperatorTokenHash, NodeKeys: callers.list, Clocks: callers.clocks(identity), SpoolFolder: s.config.Data, Logger: s.log,
 	})
 	starter := &starter{host: c.Replica(), callers: callers, keys: authority.History, permit: timeline.Permit(s.config.Coordinator.OperatorTokenHash), began: time.Now()}
 	routes := callers.watch(coordinatorRoutes(c, authority, starter, s.withTunnels(identity, public), witnesses))

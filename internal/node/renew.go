@@ -89,7 +89,7 @@ func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority, awaits
 			http.Error(w, notLeading.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		leaf, err := authority.Renew(r.TLS.PeerCertificates[0], time.Now())
+		leaf, err := authority.Renew(r.TLS.PeerCertificates[0], c.Date())
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -115,7 +115,7 @@ func (s *server) keepRenewedBy(coordinators func() []string, identity *pki.Ident
 }
 
 func (r renewer) adopt(leaf *x509.Certificate) error {
-	if !leaf.NotAfter.After(r.identity.Peer().Expires.Add(pki.RenewAfter / 2)) {
+	if !r.identity.GainsBy(leaf, time.Now()) {
 		return errors.New("the new certificate lasts no longer than the old: compare this clock with the coordinators'")
 	}
 	return r.identity.Adopt(leaf)

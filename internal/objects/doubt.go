@@ -56,19 +56,23 @@ func (s *Store) keepUnknown(ctx context.Context, folder string, listed []Name, f
 func (s *Store) reviewDoubts(ctx context.Context, folder string, listed []Name, found marks) {
 	_, passed := s.Inventory.unknownAmong(listed)
 	passed = slices.DeleteFunc(passed, setOf(found.kept).has)
+	date := time.Now()
+	if s.Date != nil {
+		date = s.Date()
+	}
 	isListed, doubted := setOf(listed), set{}
 	for _, d := range found.doubts {
 		switch doubted.add(d.name); {
 		case !isListed.has(d.name) || s.Inventory.isWanted(d.name):
 			_ = s.Bucket.remove(ctx, folder+d.String())
-		case time.Since(time.Unix(d.since, 0)) > doubtTime:
+		case date.Sub(time.Unix(d.since, 0)) > doubtTime:
 			s.Inventory.giveUp(d.name)
 		}
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	each(slices.DeleteFunc(passed, doubted.has), func(name Name) {
-		if s.Bucket.put(ctx, folder+doubt{time.Now().Unix(), name}.String(), nil) != nil {
+		if s.Bucket.put(ctx, folder+doubt{date.Unix(), name}.String(), nil) != nil {
 			stop() // a full bucket would refuse them all
 		}
 	})

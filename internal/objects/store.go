@@ -49,6 +49,8 @@ type Config struct {
 	Address Address
 	// GroupID, if set, returns the number that the coordinators' group got when it was founded or restored.
 	GroupID func() uint64
+	// Date, if set, is the pool's, which one wrong clock does not move.
+	Date func() time.Time
 	// CheckLedger, if set, reads all else that this coordinator stores, and returns any damage.
 	CheckLedger func(context.Context) error
 	// TLS is for dialling the others. Without it, they are dialled in the clear.

@@ -72,6 +72,7 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 	if c.tells != nil {
 		request.Header = c.tells.Header()
 	}
+	tellDate(request)
 	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
 	response, err := c.Do(askingForNews(request))
 	if err != nil {

@@ -40,9 +40,20 @@ func (id *Identity) Certificate() *x509.Certificate { return id.current.Load().L
 // Peer returns what others see of the node.
 func (id *Identity) Peer() Peer { return peerOf(id.Certificate()) }
 
-// NeedsRenewal reports whether the certificate is older than [RenewAfter].
+// NeedsRenewal reports whether the certificate is older than [RenewAfter], or is dated ahead.
 func (id *Identity) NeedsRenewal(now time.Time) bool {
-	return id.Certificate().NotAfter.Sub(now) < Lifetime-RenewAfter
+	return id.Certificate().NotAfter.Sub(now) < Lifetime-RenewAfter || id.isDatedAhead(now)
+}
+
+// isDatedAhead finds a certificate that a wrong clock has made. Browsers and curl may refuse it as too young.
+func (id *Identity) isDatedAhead(now time.Time) bool {
+	return id.Certificate().NotAfter.Sub(now) > Lifetime+RenewAfter
+}
+
+// GainsBy reports whether another certificate lasts longer, or is less far ahead.
+func (id *Identity) GainsBy(leaf *x509.Certificate, now time.Time) bool {
+	longer := leaf.NotAfter.Sub(id.Certificate().NotAfter)
+	return longer > RenewAfter/2 || id.isDatedAhead(now) && longer < -RenewAfter/2
 }
 
 // Adopt makes leaf the current certificate, if it is the authority's and is for the node's key.
@@ -87,6 +98,13 @@ func (id *Identity) MutualTLS() *tls.Config {
 // DialTLS returns the configuration with which a node dials a coordinator.
 func (id *Identity) DialTLS() *tls.Config { return id.dialTLS(Coordinator) }
 
+// AskDateTLS is only for asking a node of the pool for its date. It takes an expired certificate, since that may be the very fault.
+func (id *Identity) AskDateTLS() *tls.Config {
+	config := id.DialTLS()
+	config.VerifyConnection = id.MutualTLS().VerifyConnection
+	return config
+}
+
 // DialKeeperTLS is [Identity.DialTLS] for a coordinator or an added keeper.
 func (id *Identity) DialKeeperTLS() *tls.Config { return id.dialTLS(Coordinator, Keeper) }
 
@@ -94,6 +112,18 @@ func (id *Identity) dialTLS(roles ...Role) *tls.Config {
 	config := Follow(id.Pin(), nil).dialTLS(roles...)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
 	return config
+}
+
+// ExpiredFor returns an error if a node's response, which may be nil, is dated after the end of this one's certificate.
+func (id *Identity) ExpiredFor(name string, response *http.Response) error {
+	if response == nil {
+		return nil
+	}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && date.After(id.Peer().Expires) {
+		return fmt.Errorf("%w: that of %s ends on %s, and the clock of %s says %s",
+			ErrExpired, id.Peer().Name, id.Peer().Expires.Format(time.DateOnly), name, date.Format(time.DateOnly))
+	}
+	return nil
 }
 
 // PeerOf returns the node that sent a request under [Identity.MutualTLS]. For

@@ -191,3 +191,19 @@ func TestNoLinkTakesAnOlderTLS(t *testing.T) {
 		t.Error("one end took TLS 1.2")
 	}
 }
+
+func TestACertificateFromAWrongClockIsReplacedByARightOneOnly(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	authority, now := must(NewAuthority()), time.Now()
+	for _, off := range []time.Duration{-year, 0, year} {
+		id := must(authority.NewIdentity(Gateway, "g1"))
+		madeAt := func(date time.Time) *x509.Certificate { return must(authority.Renew(id.Certificate(), date)) }
+		must(0, id.Adopt(madeAt(now.Add(off))))
+		if wrong := off != 0; id.NeedsRenewal(now) != wrong || id.GainsBy(madeAt(now), now) != wrong {
+			t.Errorf("one that was made at %v needs renewal: %v", off, id.NeedsRenewal(now))
+		}
+		if id.GainsBy(id.Certificate(), now) || off == 0 && id.GainsBy(madeAt(now.Add(-year)), now) {
+			t.Errorf("one that was made at %v is replaced by one that is no better", off)
+		}
+	}
+}

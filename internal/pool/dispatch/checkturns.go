@@ -23,6 +23,8 @@ type checkTurns struct {
 	backlog float64
 	// now is the leader's time, and origin the date when that was zero, in Unix seconds. It is zero until a command has shown it.
 	now, origin float64
+	// setBack is how far the dates have been set back since, as when wrong clocks were put right.
+	setBack float64
 }
 
 type turnKey struct {
@@ -53,10 +55,13 @@ func bySeal(a, b *turn) int {
 	return cmp.Or(cmp.Compare(a.sealedOn, b.sealedOn), cmp.Compare(a.id, b.id))
 }
 
-// noteDate takes a command's. A clock that is set back prolongs no wait.
+// noteDate takes a command's. A clock that is set back prolongs no wait, and shortens none that begins later.
 func (s *checkTurns) noteDate(now float64, date int64) {
 	if date != 0 && (s.origin == 0 || float64(date)-now > s.origin) {
 		s.origin = float64(date) - now
+	}
+	if date != 0 {
+		s.setBack = math.Trunc((s.origin+now-float64(date))/60) * 60 // in minutes, since each date is a little old
 	}
 	s.now = now
 }
@@ -71,7 +76,7 @@ func (s *checkTurns) want(key turnKey, sealedOn int64, asker string) *turn {
 	case t == nil:
 		t = &turn{turnKey: key, sealedOn: float64(sealedOn), asker: asker}
 		if s.origin != 0 { // an earlier leader's clock may have been ahead
-			t.sealedOn = min(t.sealedOn, math.Floor(s.origin+s.now))
+			t.sealedOn = min(t.sealedOn+s.setBack, math.Floor(s.origin+s.now))
 		}
 		s.all[key] = t
 		s.enqueue(t)

@@ -46,3 +46,11 @@ func TestATurnMovesToItsAskersLineWhereverItIs(t *testing.T) {
 		t.Fatalf("after its rest the lines are %+v, and the turn under way is %+v", lines, running)
 	}
 }
+
+func TestASealIsNotOverdueBecauseTheClocksWereOnceAhead(t *testing.T) {
+	s := turnsAt(5, someDate+3e7)
+	s.noteDate(6, someDate)
+	if waited := s.waited(s.want(turnKey{id: 1}, someDate, "")); waited > 60 {
+		t.Errorf("a new seal has waited for %g s", waited)
+	}
+}

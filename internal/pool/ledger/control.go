@@ -106,6 +106,7 @@ func (l *Ledger) cancel(j *Job) error {
 	switch {
 	case j.Unfinished():
 		l.end(j, schema.State_STATE_CANCELLED)
+		l.givePlaceBack(j)
 	case j.record.State == schema.State_STATE_CANCELLED:
 	default:
 		return refuse("job %s has already ended", JobName(j.ID()))

@@ -103,6 +103,7 @@ func (l *Ledger) cancelSet(s *Set) error {
 	for _, j := range s.jobs {
 		if j.Unfinished() {
 			l.end(j, schema.State_STATE_CANCELLED)
+			l.givePlaceBack(j)
 		}
 	}
 	s.record.Cancelled = s.record.Kind == schema.SetKind_SET_KIND_STUDY && l.RulesVersion() >= termsRules

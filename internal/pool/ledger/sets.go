@@ -210,6 +210,25 @@ func (book *jobBook) takePlace(j *Job) {
 	}
 }
 
+// givePlaceBack is for a job that its analyst has just cancelled. If it extends a variant, that is again what it was before.
+func (book *jobBook) givePlaceBack(j *Job) {
+	s, place := book.SetOf(j), j.record.Order.Place
+	if s == nil || s.record.Kind != schema.SetKind_SET_KIND_SWEEP || book.RulesVersion() < largeSweepRules || j.record.Order.Extends == 0 || s.holderOf(place) != j {
+		return
+	}
+	heir := s.holderAmong(place, func(other *Job) bool { return other != j })
+	if heir == nil || !heir.isLive() {
+		return
+	}
+	book.holdProgress(j)
+	book.noteSetChange(s)
+	j.record.PlacedAt, s.totals = 0, nil
+	book.saveJob(j)
+	if heir.Done() < heir.contract.Shards {
+		book.noteWork(heir, false)
+	}
+}
+
 // widen gives a set more places if a job has come beyond them, as when a sweep is submitted again with more values.
 // Otherwise that job would make up for one that is missing.
 func (book *jobBook) widen(s *Set, j *Job) {

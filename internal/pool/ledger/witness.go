@@ -103,8 +103,8 @@ func (book *valueBook) noteKeeperFault(fault *schema.KeeperFault) {
 	book.pool.KeeperFaults = append(book.pool.KeeperFaults, noted)
 }
 
-// RecentKeeperFaults returns the last fault of each keeper that has had one in the week before a date, in Unix seconds.
+// RecentKeeperFaults returns the last fault of each keeper that has had one within a week of a date, in Unix seconds. A wrong clock may have dated it ahead.
 func (book *valueBook) RecentKeeperFaults(date int64) []*schema.KeeperFault {
 	const week = 7 * 24 * 60 * 60
-	return slices.DeleteFunc(slices.Clone(book.pool.KeeperFaults), func(f *schema.KeeperFault) bool { return f.Time < date-week })
+	return slices.DeleteFunc(slices.Clone(book.pool.KeeperFaults), func(f *schema.KeeperFault) bool { return f.Time < date-week || f.Time > date+week })
 }

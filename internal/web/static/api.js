@@ -21,8 +21,10 @@
  * @typedef {{id: number, name: string, owner: string, why: string, verdicts?: {job: string, time: string}[]}} Worker
  * @typedef {{
  *   owners: {name: string, workers: number, connected: number, slots: number, caught: number}[],
- *   samples: {time: string, shards_per_second: number, stored_bytes: number}[]
+ *   samples: Sample[], now: string
  * }} Activity
+ * @typedef {{time: string, seconds: number, shards_per_second: number, agents: number, slots: number, busy_slots: number, stored_bytes: number}} Sample
+ * @typedef {{header: string[], rows: string[][], parameters: number, left_out?: number}} SweepTable
  */
 
 // `tidepool web` names a folder for each session, so that no other server on this machine is sent its cookie.

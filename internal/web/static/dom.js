@@ -29,6 +29,13 @@ export function link(href, content, spec = "a") {
 }
 
 /**
+ * Returns an address with some terms changed, and without those that are empty.
+ * @type {(address: URLSearchParams, changes: Record<string, string>) => string}
+ */
+export const amended = (address, changes) =>
+  `#${new URLSearchParams(Object.entries({ ...Object.fromEntries(address), ...changes }).filter(([, value]) => value))}`;
+
+/**
  * @param {"text" | "search"} type
  * @param {string} label
  * @param {string} [value]
@@ -64,14 +71,15 @@ export const foreign = (text) => text && element("bdi", text);
 /**
  * @param {string[]} headings one that ends in a space is aligned right, with its column
  * @param {Child[][]} rows
+ * @param {Child[]} [captions] to show in place of the headings
  * @returns {HTMLElement}
  */
-export function table(headings, rows) {
+export function table(headings, rows, captions = headings) {
   /** @type {(tag: string, cells: Child[]) => HTMLElement} */
   const row = (tag, cells) =>
     element("tr", ...cells.map((cell, i) => element(headings[i].endsWith(" ") ? `${tag}.number` : tag, cell)));
   const body = element("tbody", ...rows.map((cells) => row("td", cells)));
-  return element("div.scroll", element("table", element("thead", row("th", headings)), body));
+  return element("div.scroll", element("table", element("thead", row("th", captions)), body));
 }
 
 /**

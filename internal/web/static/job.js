@@ -5,6 +5,7 @@ import { controls } from "./controls.js";
 import { card, chart, count, element, foreign, link, table, tile, when } from "./dom.js";
 import { jobCount, jobTable, lastList, noun, outlook, percentDone, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
 import { keptCard } from "./kept.js";
+import { sweepCards } from "./sweep.js";
 
 // The page asks every two seconds, so it lists only so many of a set's jobs.
 const listedJobs = 500;
@@ -112,12 +113,14 @@ function facts(job) {
 /**
  * @param {string} id
  * @param {string} analyst who is signed in
+ * @param {URLSearchParams} address
  * @returns {Promise<HTMLElement[]>}
  */
-export async function jobView(id, analyst) {
+export async function jobView(id, analyst, address) {
   /** @type {Job} */
   const job = await call(`/jobs/${encodeURIComponent(id)}?jobs=${listedJobs}`);
   const previews = await previewsOf(job);
+  const sweep = job.members?.kind === "sweep" ? await sweepCards(job, analyst, address) : undefined;
   const path = `${prefix()}/jobs/${job.job}`;
   const report = job.earlier_report ? "an earlier run's report" : "the report";
   const downloads = element("nav",
@@ -136,10 +139,11 @@ export async function jobView(id, analyst) {
         ? tile("Jobs ended", count(job.members.ended), element("small", `of ${jobCount(job.members)}`))
         : tile("Runs a shard", runsPerShard(job), element("small", `${count(job.runs)} runs`)),
       tile("Assurance", job.assurance)),
+    element("div.stack", ...(sweep?.cards ?? [])),
     element("div.stack", job.analyst === analyst && controls(job)),
     card("Record", facts(job)),
     element("div.stack",
-      job.members?.jobs && card(job.members.jobs.length < job.members.count ? `Its first ${count(listedJobs)} jobs` : "Its jobs", jobTable(job.members.jobs, analyst)),
+      !sweep?.listsVariants && job.members?.jobs && card(job.members.jobs.length < job.members.count ? `Its first ${count(listedJobs)} jobs` : "Its jobs", jobTable(job.members.jobs, analyst)),
       job.members?.earlier && card("Earlier jobs that are unfinished", jobTable(job.members.earlier, analyst)),
       job.log && card(`The end of ${job.members ? "the failing shard" : `shard ${job.failed_shard}`}'s log`, element("div.log", element("pre", job.log))),
       ...previews.outputs.map((output) =>

@@ -3,6 +3,7 @@
 import { call, Refusal } from "./api.js";
 import { endDoubt, forgetUndecided, NotSent, onDoubtEnded } from "./changes.js";
 import { act } from "./controls.js";
+import { amended } from "./dom.js";
 import { fleetFigures, fleetMakeUp } from "./fleet.js";
 import { jobView } from "./job.js";
 import { jobList, listAddress } from "./jobs.js";
@@ -16,7 +17,7 @@ const signingOut = "signing-out";
 
 const currentAddress = () => new URLSearchParams(location.hash.slice(1));
 
-// Turning the pages of a table of workers leaves the view the same.
+// Sorting a table, or turning its pages, leaves the view the same.
 const currentView = () => String(["job", "search", "state", "after"].map((term) => currentAddress().get(term)));
 
 /** @type {(id: string) => HTMLElement} */
@@ -29,7 +30,7 @@ const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 async function build(account) {
   const address = currentAddress();
   const job = address.get("job");
-  if (job) return jobView(job, account.name);
+  if (job) return jobView(job, account.name, address);
   const [fleet, middle] = await Promise.all([
     call("/fleet"),
     account.role === "operator" ? operatorCards(address) : jobList(address, account.name),
@@ -86,7 +87,8 @@ function describeOutage(error) {
   if (localStorage.getItem(signingOut)) return "You are not signed out yet, because the pool does not answer. Keep this page open: it is still trying.";
   let cause = "The pool does not answer.";
   if (error instanceof Refusal) {
-    cause = error.status === gatewayDown ? "No gateway of the pool answers." : "The pool is paused, because it cannot reach a majority of its coordinators.";
+    // The gateway's words name the coordinators that are silent.
+    cause = error.status === gatewayDown ? "No gateway of the pool answers." : `The pool does not serve just now: ${error.message.replace(/\.$/, "")}.`;
   }
   return `${cause} Accepted work is safe, and jobs will go on by themselves. This page is still trying.`;
 }
@@ -94,8 +96,6 @@ function describeOutage(error) {
 let latest = 0;
 let timer = 0;
 let shownView = currentView();
-// Whether the failure on show is a doubt, which stays true of its job whatever the view.
-let inDoubt = false;
 
 async function refresh() {
   const turn = ++latest;
@@ -113,6 +113,7 @@ async function refresh() {
     if (turn !== latest) return;
     if (shownView !== currentView()) startAfresh();
     keepingDrafts(() => update(byId("view"), view));
+    revealNewPair();
   } catch (error) {
     if (turn !== latest) return;
     if (shownView !== currentView()) startAfresh();
@@ -134,11 +135,20 @@ async function refresh() {
   if (!document.hidden) timer = setTimeout(refresh, refreshMs);
 }
 
-// A new view keeps neither the last one's place, nor what was typed into it.
+let shownPair = "";
+
+// Two variants may be chosen far below where they are then shown.
+function revealNewPair() {
+  const pair = currentAddress().get("compare") ?? "";
+  if (pair !== shownPair) byId("view").querySelector(".pair")?.scrollIntoView({ block: "nearest" });
+  shownPair = pair;
+}
+
+// A new view keeps neither the last one's place, nor what was typed into it, nor its failure. A change that is in doubt speaks up again once it is decided.
 function startAfresh() {
   shownView = currentView();
   update(byId("view"), []);
-  if (!inDoubt) notify("failure", "");
+  notify("failure", "");
   scrollTo(0, 0);
 }
 
@@ -160,6 +170,10 @@ byId("view").addEventListener("submit", async (event) => {
     location.hash = listAddress(currentAddress(), { search: value });
     return;
   }
+  if (action === "filter") {
+    location.hash = amended(currentAddress(), { only: value, from: "" });
+    return;
+  }
   // By the time of the answer, the analyst may have tried something else, or left the job.
   notify("failure", "");
   const deed = `"${form.querySelector("button")?.textContent}" on ${noun} ${id}`;
@@ -170,7 +184,6 @@ byId("view").addEventListener("submit", async (event) => {
     refresh();
   } catch (error) {
     const refused = error instanceof RangeError || (error instanceof Refusal && ![502, 504].includes(error.status));
-    inDoubt = !refused;
     if (error instanceof NotSent) notify("failure", `${deed} was not sent, because ${error.message}.`);
     else notify("failure", refused ? `${deed} was refused: ${error.message}` : `${deed} got no answer, so it may or may not have been done.`);
   }
@@ -189,7 +202,6 @@ byId("sign-in").addEventListener("submit", async (event) => {
 });
 byId("sign-out").addEventListener("click", () => {
   localStorage.setItem(signingOut, "yes");
-  inDoubt = false;
   startAfresh();
   refresh();
 });
