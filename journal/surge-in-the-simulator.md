@@ -104,7 +104,7 @@ The small model had hidden that: it has a fiftieth of the liars, and each of the
 | Before | 98% | 80% | 66% | 17 s | 4.29 |
 | A leader that is short gives probes an eighth of its planned votes | 99% | 93% | 89% | 0.4 s | 4.49 |
 
-To slow the probes alone would let searches queue without end, and each holds up a seal. So a probe then also costs the funds as much as makes them run out at that rate. Such a leader's searches are smaller, and liars are exposed later.
+To slow the probes alone would let searches queue without end, and each holds up a seal. So a probe then also costs the funds as much as makes them run out at that rate. Such a leader's searches were smaller, so that was [taken out again](#searches-held-seals-for-minutes).
 
 ## Searches held seals for minutes
 
@@ -112,18 +112,30 @@ After a surge on real hosts, 3 of 105 jobs had every shard accepted, and no seal
 Every long wait was for a fault search. Our guess had been the cap on probes, but no job waited over 40 s for those. The real pool showed no wait for folds or chores, though it was far smaller than the one on hosts.
 
 A search's deadlines allow three times as long as one slow slot needs for its block. For 128 shards of 2 s that is 12 to 25 minutes for each step.
-The liar runs its whole block again to narrow the lie, which took 80 s and more. If it is away, a thousand others each get the whole block, and the seal waits for nine tenths of them. A new leader begins all searches again, and did so before it had met the liars.
+The liar runs its whole block again to narrow the lie, which took 80 s and more. If it cannot, a thousand others each get the whole block, behind their other leases, and the seal waits for nine tenths of them.
+We guessed that a second catch had ended the liar's probes. In fact nearly every such liar had only paused, or had not yet been met by a new leader, which began all searches again.
 
 | Option | Why, or why not |
 |---|---|
-| Deadlines that count a machine's slots | The slowest tenth of a sample still takes seven minutes. |
-| Ask only the job's voters | That is a sixth of a huge fleet, but a whole block takes each as long. |
-| Three votes on every block, as for a stopped job | It would add up to half to the job's runs, at its very end. |
-| **Wait only as long as a block may stay open** | Built. That is 32 shard times from the last acceptance, and three times as long for machines that have repeated the lie. |
+| Let a seal wait only 32 shard times (b60fbb8e) | The longest wait fell from over 450 s to under 70 s. It was taken out again, since a search then ends unfinished, and a wrong seal is likelier. |
+| Deadlines that count a machine's slots, or asking only the job's voters | Those too end some searches sooner. |
+| Narrow without the liar | Only the hash of its whole block is known. |
+| **Wait for the liar** | Built. A new leader waits 15 s for it. While its job goes on, a pause is waited out, and parts that it left open are run again. |
+| **Log which searches are over** | Built, under version 7 of the rules. A new leader repeats only the others. |
+| **Probes go first once the seal waits** | Built. They are urgent, and have a quarter of a short leader's votes to themselves. |
 
-A new leader also waits up to 15 s for a liar whose block it could narrow. With `tidelab sim surge --rush 2m` and those liars, the longest wait fell from over 450 s to under 70 s on seed 1, and from over 220 s to under 70 s on seed 2.
+The gains of the three that were built were not told apart. A probe also no longer costs the funds more on a short leader, since that made its searches smaller. So there are more probes, and their pace matters more.
+These are `tidelab sim surge --rush 2m` with those liars, on seeds 1 to 3, and the longest wait from the last acceptance to the seal.
 
-The cost is that a search which begins in a job's last minute can end unfinished, if its block is large. A bug that shows only then is missed, as it is by one search in seven anyway. Blocks of a few shards have all the time that they had.
+| Probes' share of a short leader's votes | Longest wait | Busy, whole fleet |
+|---|---|---|
+| Before, on seeds 1 and 2 | 450 and 220 s | 91 and 90% |
+| An eighth | 230, 150 and 120 s | 80, 90 and 83% |
+| A sixteenth | 310, 140 and 260 s | 79, 84 and 80% |
+| A sixteenth, and a quarter more for jobs that are all cut | 210, 120 and 200 s | 73, 87 and 79% |
+| **An eighth, but a sixteenth for jobs that are not all cut** | 150, 250 and 130 s | 75, 86 and 89% |
+
+The runs differ more by chance than by their rules, and all are less busy than before. An eighth for all left `TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet` just short of 95% busy. A seal can still be minutes late if a liar stays away, or a suspect is slow.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,17 +9,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-const (
-	largeBlockLevel = 7
-	// longestBlockWait is 32 times the shards' two seconds.
-	longestBlockWait = 64 * time.Second
-)
+const largeShards, largeBlockLevel = 1 << 15, 7
 
-// caughtOnALargeBlock has a job with all its votes, and a new leader that has yet to start. The first block has caught bug.
-func caughtOnALargeBlock(t *testing.T, attached string) *script {
-	const shards = 1 << 15
+// caughtOnALargeBlock has a job whose first shards have their votes, and a new leader that has yet to start. The first block has caught bug.
+func caughtOnALargeBlock(t *testing.T, voted uint64) *script {
 	s := scriptOf(t, "rule SearchPercent 300\ntrusted bug twin ann bob cy dee")
-	if err := s.submit(shards); err != nil {
+	if err := s.submit(largeShards); err != nil {
 		t.Fatal(err)
 	}
 	vote := func(name, value string, start uint64) {
@@ -29,15 +25,15 @@ func caughtOnALargeBlock(t *testing.T, attached string) *script {
 		})
 	}
 	vote("bug", "wrong", 0)
-	for start := uint64(0); start < shards; start += 1 << largeBlockLevel {
+	for start := uint64(0); start < voted; start += 1 << largeBlockLevel {
 		for _, name := range []string{"ann", "bob", "cy", "dee"} {
 			vote(name, "right", start)
 		}
 	}
-	if j := s.ledger.Job(s.job); j.Unsettled() > 0 || len(s.ledger.CatchesIn(j)) != 1 {
+	if j := s.ledger.Job(s.job); j.Accepted() != voted || len(s.ledger.CatchesIn(j)) != 1 {
 		t.Fatalf("the job is %q, with %d catches", describeJob(j), len(s.ledger.CatchesIn(j)))
 	}
-	s.do("skip 1; lead; attach " + attached + "; start")
+	s.do("skip 1; lead")
 	return s
 }
 
@@ -48,53 +44,102 @@ func (s *script) wantSearching(want bool, when string) {
 	}
 }
 
-// Each step of a search allows three times as long as one slot needs for the block, which is a quarter of an hour here.
-func TestASlowSearchHoldsASealOnlyAsLongAsABlockMay(t *testing.T) {
-	for name, attached := range map[string]string{"the liar is slow": "bug twin ann bob cy dee", "the liar has gone": "twin ann bob cy dee"} {
+func TestAJobSaysWhyItsSealIsLate(t *testing.T) {
+	s := caughtOnALargeBlock(t, largeShards)
+	s.do("attach bug twin ann bob cy dee; start")
+	wantWhy := func(want string) {
+		t.Helper()
+		if why := s.dispatcher.Finishing(s.job); !strings.Contains(why, want) {
+			t.Errorf("the job says %q, and not %q", why, want)
+		}
+	}
+	s.wait(5 * time.Minute)
+	s.wantSearching(true, "while no probe is answered")
+	wantWhy("searching")
+	s.do("work")
+	wantWhy("added up")
+	s.do("ban ann; ban bob; ban cy; wait 1")
+	wantWhy("need more votes")
+}
+
+func TestASearchWaitsOutItsLiarsPauseWhileTheJobGoesOn(t *testing.T) {
+	for name, steps := range map[string]string{
+		"before it narrows": "pause bug; start",
+		"while it narrows":  "start; pause bug",
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := caughtOnALargeBlock(t, attached)
-			s.wait(longestBlockWait - time.Second)
-			s.wantSearching(true, "within the wait")
-			if why := s.dispatcher.Finishing(s.job); !strings.Contains(why, "searching") {
-				t.Errorf("the job says %q", why)
+			s := caughtOnALargeBlock(t, largeShards-1<<largeBlockLevel)
+			s.do("attach bug twin ann bob cy; " + steps)
+			for range 60 {
+				s.answerProbes()
 			}
-			s.wait(20 * time.Second)
-			s.wantSearching(false, "after the wait")
-			if why := s.dispatcher.Finishing(s.job); !strings.Contains(why, "added up") {
-				t.Errorf("the job says %q", why)
+			s.do("attach bug")
+			for range 60 {
+				s.answerProbes()
 			}
+			s.wantNoWholeBlockSent()
+			s.wantSearching(false, "once the liar is back")
 		})
 	}
 }
 
-func TestASealWaitsLongerForAMachineThatHasRepeatedALie(t *testing.T) {
-	s := caughtOnALargeBlock(t, "twin")
-	s.do("wait 30; answer twin 0-127 wrong")
-	s.wait(longestBlockWait)
-	s.wantSearching(true, "while the twin runs the block")
-	s.wait(2 * longestBlockWait)
-	s.wantSearching(false, "though the twin never answers")
-}
-
-func TestANewLeaderMeetsALiarBeforeItSendsOthersItsWholeBlock(t *testing.T) {
-	s := caughtOnALargeBlock(t, "twin ann bob cy dee")
-	s.do("wait 5; attach bug; wait 1")
-	for id, leases := range s.issued {
-		for _, l := range leases {
-			if l.Span.Level == largeBlockLevel {
-				t.Errorf("%s was sent the whole block", s.ledger.Worker(id).Name())
+// answerProbes lets a second pass, in which those at work answer their leases of the first block rightly.
+func (s *script) answerProbes() {
+	s.wait(time.Second)
+	for id, leases := range s.holds {
+		presence, _, _ := s.dispatcher.Presence(id)
+		for _, l := range slices.Clone(leases) {
+			if l.Span.Start < 1<<largeBlockLevel && presence.Capacity.Slots > 0 {
+				s.answerLease(id, l, "right", 1)
 			}
 		}
 	}
-	if len(s.issued[s.ids["bug"]]) == 0 {
-		t.Error("the liar was sent no part of it")
+}
+
+func TestProbesGoFirstOnceASealWaitsForThem(t *testing.T) {
+	s := caughtOnALargeBlock(t, largeShards)
+	s.do("attach twin; start")
+	s.do("wait 20")
+	if leases := s.holds[s.ids["twin"]]; len(leases) != 1 || !leases[0].Urgent {
+		t.Errorf("it holds %v", leases)
 	}
 }
 
-func TestAJobWhoseVotesWereVoidedSaysSo(t *testing.T) {
-	s := caughtOnALargeBlock(t, "cy dee")
-	s.do("ban ann; ban bob; ban cy; wait 5")
-	if why := s.dispatcher.Finishing(s.job); !strings.Contains(why, "need more votes") {
-		t.Errorf("the job says %q", why)
+func TestANewLeaderRepeatsNoSearchThatIsOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps      string
+		isRepeated bool
+	}{
+		"it is over":              {"work", false},
+		"it is under way":         {"wait 10", true},
+		"the rules cannot log it": {"version 6; work", true},
+	} {
+		s := caughtOnALargeBlock(t, largeShards)
+		s.do("attach bug twin ann bob cy dee; start")
+		s.do(c.steps)
+		s.reload()
+		s.do("lead; attach bug twin ann bob cy dee; start")
+		s.wantSearching(c.isRepeated, "if "+name)
+	}
+}
+
+func (s *script) wantNoWholeBlockSent() {
+	s.t.Helper()
+	for id, leases := range s.issued {
+		for _, l := range leases {
+			if l.Span.Start == 0 && l.Span.Level == largeBlockLevel {
+				s.t.Errorf("%s was sent the whole block", s.ledger.Worker(id).Name())
+			}
+		}
+	}
+}
+
+func TestANewLeaderMeetsALiarBeforeItSendsOthersItsWholeBlock(t *testing.T) {
+	s := caughtOnALargeBlock(t, largeShards)
+	s.do("attach twin ann bob cy dee; start")
+	s.do("wait 5; attach bug; wait 1")
+	s.wantNoWholeBlockSent()
+	if len(s.issued[s.ids["bug"]]) == 0 {
+		t.Error("the liar was sent no part of it")
 	}
 }

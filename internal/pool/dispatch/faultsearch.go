@@ -23,7 +23,7 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
-	begunAt  float64
+	retries  int
 	// mayBePassing says that it is for a slip, which its worker has yet to repeat. isResumed says that it may have been begun before.
 	mayBePassing, isResumed bool
 
@@ -53,6 +53,8 @@ const (
 	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
 	// the liar and to partWitnesses others, in case one has gone.
 	narrowLevels, partWitnesses = 4, 2
+	// A large range that some part's runs have left open is narrowed again, up to narrowingRetries times.
+	narrowingRetries = 2
 	// The block goes to firstSuspects at a time, and to one more for each that gets it wrong.
 	firstSuspects = 32
 	// One in sampleOneIn workers gets the range, but at least leastSample of them: that
@@ -69,10 +71,8 @@ const (
 	// The searches' share of the fleet's time is saved up for at most longestSaving seconds.
 	longestSaving = 24 * 3600
 	// While the leader is short, they also get only probedShare of its planned votes. A small share of a huge fleet's time is more probes than it can count.
-	probedShare = 1.0 / 8
-	// Once its job has all its votes, a search goes on for only as long as a block may stay open. Its own deadlines go by its block,
-	// and are half an hour for a large one. Those who have repeated the lie by then are awaited for suspectsPatience times as long.
-	suspectsPatience = 3
+	// Those that a seal waits for have awaitedShare besides, and those of a job that is not all cut go earlySlowing times as slowly.
+	probedShare, awaitedShare, earlySlowing = 1.0 / 8, 1.0 / 4, 2
 	// A new leader has met even a huge fleet within rollCallSeconds.
 	rollCallSeconds = 15
 )
@@ -80,18 +80,20 @@ const (
 func (d *Dispatcher) fundSearches(seconds float64) {
 	rate := d.tuning.SearchShare * d.everyone.census.capacity
 	d.searchFunds = min(d.searchFunds+rate*seconds, rate*d.tuning.spedUp(longestSaving))
-	probes := probedShare * d.pace.planned
-	d.probesDue = min(d.probesDue+probes*seconds, probes*longestUntended)
+	d.probesDue = min(d.probesDue+probedShare*d.pace.planned*seconds, probedShare*d.pace.planned*longestUntended)
+	d.awaitedDue = min(d.awaitedDue+awaitedShare*d.pace.planned*seconds, awaitedShare*d.pace.planned*longestUntended)
 }
 
-// probeCost returns what a probe of some work takes from the funds. They then run out no later than the leader's time
-// for probes does. Otherwise searches would queue without end, and each would hold up its job's seal.
-func (d *Dispatcher) probeCost(work float64) float64 {
-	if !d.pace.isShort() {
-		return work
+// dueFor returns the count of the probes that a leader which is short may send for a search.
+func (d *Dispatcher) dueFor(s *faultSearch) *float64 {
+	if s.isAwaited() && d.awaitedDue >= 1 {
+		return &d.awaitedDue
 	}
-	return max(work, d.tuning.SearchShare*d.everyone.census.capacity/(probedShare*d.pace.planned))
+	return &d.probesDue
 }
+
+// isAwaited reports whether every shard of its job has been accepted. Its probes then go ahead of other leases.
+func (s *faultSearch) isAwaited() bool { return s != nil && s.work.votedAt != never }
 
 // searchCredit returns what the job's remaining time will add to the funds.
 func (d *Dispatcher) searchCredit(w *work) float64 {
@@ -104,9 +106,9 @@ func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
 }
 
 // needsSearch leaves out a machine that has never been right: it cannot earn the trust that would make its like dangerous.
-// It also leaves out a catch on an assigned engine, where no machine's vote could repeat the lie.
+// It also leaves out a catch on an assigned engine, where no machine's vote could repeat the lie, and one whose search is logged as over.
 func (d *Dispatcher) needsSearch(c ledger.Catch) bool {
-	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0 && c.Verdict.Engine == 0
+	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0 && c.Verdict.Engine == 0 && c.Verdict.Index > c.Job.CatchesSearchedThrough()
 }
 
 // followCatch starts a search, and reports whether the catch tells a running job of a fault that no search had found.
@@ -131,22 +133,32 @@ func (d *Dispatcher) searchFor(w *work, c ledger.Catch) (s *faultSearch, isNew b
 		return nil, false
 	}
 	s = &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
-	w.searches = append(w.searches, s)
+	w.searches, w.lastCatch = append(w.searches, s), max(w.lastCatch, c.Verdict.Index)
 	return s, true
 }
 
-func (d *Dispatcher) beginSearch(s *faultSearch) {
-	// A new leader meets its agents in turn. Without the liar, a thousand others would each run the whole block.
+// awaitsLiar reports whether a search had better wait until its liar can narrow it. Otherwise a thousand others each run the whole range.
+// A new leader meets its agents in turn. And while a large block's job goes on, a pause as long as the block costs it nothing.
+func (d *Dispatcher) awaitsLiar(s *faultSearch) bool {
 	liar := d.agent(s.catch.Worker.ID())
-	mayMeetLiar := (liar == nil || !liar.Connected()) && s.span.Level > 0 && d.now < d.ledSince+rollCallSeconds
-	if !d.started || mayMeetLiar {
+	if liar == nil || !liar.Connected() {
+		return s.span.Level > 0 && d.now < d.ledSince+rollCallSeconds
+	}
+	pause := d.now - liar.stoppedAt
+	return s.isLarge() && !s.isAwaited() && 0 <= pause && pause < float64(s.span.Size())*s.work.shardSeconds()
+}
+
+func (s *faultSearch) isLarge() bool { return s.span.Level > narrowLevels }
+
+func (d *Dispatcher) beginSearch(s *faultSearch) {
+	if !d.started || d.awaitsLiar(s) {
 		return
 	}
 	if !d.hasSavings && s.catch.Verdict.Time != 0 { // a new leader gets what one leader would have saved since the first worker joined
 		d.hasSavings = true
 		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Worker(1).Joined())-(d.now-d.ledSince), 0))
 	}
-	s.begun, s.begunAt = true, d.now
+	s.begun = true
 	if s.mayBePassing {
 		d.repeatSlip(s)
 	} else {
@@ -212,13 +224,17 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 	if t.pressing {
 		s.awaited = append(s.awaited, t)
 	}
-	d.searchFunds, d.probesDue = d.searchFunds-d.probeCost(t.seconds()), max(d.probesDue-1, 0)
+	due, price := d.dueFor(s), 1.0
+	if s.work.uncut.shards > 0 {
+		price = earlySlowing
+	}
+	d.searchFunds, *due = d.searchFunds-t.seconds(), max(*due-price, 1-price)
 	grant := t.Probe(&a.Machine)
 	if !isProbe {
 		grant = t.Assign(&a.Machine)
 	}
 	l := d.newLease(t, grant)
-	l.urgent = t.pressing
+	l.urgent = t.urgent()
 	l.moveTo(owed, 0)
 	d.wantFill(a)
 	return true
@@ -300,7 +316,7 @@ func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 // askMore sends out some more probes, as far as the funds go. A new leader may begin hundreds of searches, so they share one call's worth.
 func (d *Dispatcher) askMore(s *faultSearch) {
 	credit, most := d.searchCredit(s.work), len(s.asked)+1+leasesPerCall/len(s.work.searches)
-	for ; s.unasked > 0 && len(s.asked) < most && (d.probesDue >= 1 || !d.pace.isShort()); s.unasked-- {
+	for ; s.unasked > 0 && len(s.asked) < most && (*d.dueFor(s) >= 1 || !d.pace.isShort()); s.unasked-- {
 		if d.searchFunds+credit <= 0 {
 			s.unasked = 0
 			return
@@ -319,7 +335,7 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 
 func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	w, agents := s.work, s.work.roster.Size()
-	affordable := sampleCredit * d.searchCredit(w) / d.probeCost(float64(s.span.Size())*cmp.Or(w.shardSeconds(), math.MaxFloat32))
+	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
 	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.roster.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
@@ -338,10 +354,8 @@ func (d *Dispatcher) advanceSearches(w *work) {
 		switch {
 		case !s.begun:
 			d.beginSearch(s)
-		case d.overtime(s) > 1:
-			if s.unasked = 0; s.parts != nil {
-				d.stopNarrowing(s)
-			}
+		case s.parts != nil && len(s.awaited) == 0 && s.isLarge() && s.retries < narrowingRetries: // a pause has ended its probes
+			s.begun, s.parts, s.retries = false, nil, s.retries+1
 		case s.parts != nil && (len(s.awaited) == 0 || d.now > s.deadline):
 			d.widen(s)
 		default:
@@ -356,21 +370,8 @@ func (s *faultSearch) isBusy() bool {
 	return !s.begun || s.parts != nil || s.unasked+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
 }
 
-// overtime returns how long a job that has all its votes has waited for a search, as a multiple of its longest wait for a block.
-func (d *Dispatcher) overtime(s *faultSearch) float64 {
-	w := s.work
-	if !s.begun || w.job.Unsettled() > 0 || w.votedAt == never {
-		return 0
-	}
-	return (d.now - max(s.begunAt, w.votedAt)) / w.outlook.longest
-}
-
 func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
-	patience := 1.0
-	if s.repeated && len(s.suspects)+len(s.awaited) > 0 {
-		patience = suspectsPatience
-	}
-	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0) && d.overtime(s) <= patience
+	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0)
 }
 
 // Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.

@@ -41,7 +41,7 @@ func (d *Dispatcher) repeatSlip(s *faultSearch) {
 	}
 }
 
-// reportSlips lets the ledger forget those that a new leader need not search after.
+// reportSlips logs which slips and catches a new leader need not search after.
 func (d *Dispatcher) reportSlips(w *work) {
 	if d.now < w.slipsReportedAt+slipReportPeriod || d.ledger.Pool().Halted != "" {
 		return
@@ -53,7 +53,9 @@ func (d *Dispatcher) reportSlips(w *work) {
 			through = min(through, s.catch.Verdict.Index-1)
 		}
 	}
-	if slips := d.ledger.SlipsIn(w.job); len(slips) > 0 && slips[0].Verdict.Index <= through {
+	logged := w.job.CatchesSearchedThrough()
+	hasNews := d.ledger.RulesVersion() >= 7 && w.job.Running() && logged < w.lastCatch && logged < through
+	if slips := d.ledger.SlipsIn(w.job); hasNews || len(slips) > 0 && slips[0].Verdict.Index <= through {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Searched{Searched: &schema.Searched{Job: w.id, Through: through}}})
 	}
 }

@@ -132,6 +132,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	j.record.State, j.record.Ended, j.record.Settings.Paused = state, book.time, false
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
 	j.record.FirstShardsKept = j.record.FirstShardsKept && state == schema.State_STATE_FAILED
+	j.record.CatchesSearchedThrough = 0 // if it runs again, it has other voters
 	book.announce(j)
 	book.noteEnded(j)
 	if !j.Open() {

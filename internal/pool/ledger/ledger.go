@@ -357,7 +357,7 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return nil
 	case *schema.Command_Searched:
 		return l.withJob(op.Searched.Job, func(j *Job) error {
-			l.forgetSlips(j, op.Searched.Through)
+			l.noteSearched(j, op.Searched.Through)
 			return nil
 		})
 	case *schema.Command_Finish:

@@ -28,7 +28,14 @@ func (book *workerBook) SlipsIn(j *Job) (slips []Catch) {
 	return slips
 }
 
-func (book *workerBook) forgetSlips(j *Job, searchedThrough uint64) {
+// CatchesSearchedThrough returns a log index up to which a leader has finished the fault searches of a running job's catches.
+func (j *Job) CatchesSearchedThrough() uint64 { return j.record.CatchesSearchedThrough }
+
+func (book *workerBook) noteSearched(j *Job, searchedThrough uint64) {
+	if book.RulesVersion() >= 7 && j.Running() && searchedThrough > j.record.CatchesSearchedThrough {
+		book.saveJob(j)
+		j.record.CatchesSearchedThrough = searchedThrough
+	}
 	if len(j.record.Slips) == 0 {
 		return
 	}

@@ -3802,6 +3802,8 @@ type Job struct {
 	Gambled bool `protobuf:"varint,432,opt,name=gambled,proto3" json:"gambled,omitempty"`
 	// From version 6 on, the slips in a running job whose fault searches may not be over, oldest first.
 	Slips []*Slip `protobuf:"bytes,701,rep,name=slips,proto3" json:"slips,omitempty"`
+	// From version 7 on, the log index up to which the searches after a running job's catches are over.
+	CatchesSearchedThrough uint64 `protobuf:"varint,1500,opt,name=catches_searched_through,json=catchesSearchedThrough,proto3" json:"catches_searched_through,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The first analyst who has exported it, or asked for its checks.
@@ -4290,6 +4292,13 @@ func (x *Job) GetSlips() []*Slip {
 		return x.Slips
 	}
 	return nil
+}
+
+func (x *Job) GetCatchesSearchedThrough() uint64 {
+	if x != nil {
+		return x.CatchesSearchedThrough
+	}
+	return 0
 }
 
 func (x *Job) GetChecks() []*Checks {
@@ -6343,7 +6352,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xad\x15\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -6416,7 +6425,8 @@ const file_record_proto_rawDesc = "" +
 	"\tupheld_by\x18\xad\a \x01(\x06R\bupheldBy\x12$\n" +
 	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
 	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x12,\n" +
-	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x120\n" +
+	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x129\n" +
+	"\x18catches_searched_through\x18\xdc\v \x01(\x04R\x16catchesSearchedThrough\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12'\n" +
 	"\x0fchecks_asked_by\x18\x94\n" +
 	" \x01(\tR\rchecksAskedBy\x12\x1c\n" +

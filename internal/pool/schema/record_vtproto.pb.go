@@ -1142,6 +1142,7 @@ func (m *Job) CloneVT() *Job {
 	r.UpheldBy = m.UpheldBy
 	r.PairsUnknown = m.PairsUnknown
 	r.Gambled = m.Gambled
+	r.CatchesSearchedThrough = m.CatchesSearchedThrough
 	r.ChecksAskedBy = m.ChecksAskedBy
 	r.RaisedAt = m.RaisedAt
 	r.AcceptedBefore = m.AcceptedBefore
@@ -4950,6 +4951,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CatchesSearchedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatchesSearchedThrough))
+		i--
+		dAtA[i] = 0x5d
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ChecksAskedBy) > 0 {
 		i -= len(m.ChecksAskedBy)
@@ -8767,6 +8775,9 @@ func (m *Job) SizeVT() (n int) {
 	l = len(m.ChecksAskedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CatchesSearchedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatchesSearchedThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19456,6 +19467,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChecksAskedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchesSearchedThrough", wireType)
+			}
+			m.CatchesSearchedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatchesSearchedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33825,6 +33855,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChecksAskedBy = stringValue
 			iNdEx = postIndex
+		case 1500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchesSearchedThrough", wireType)
+			}
+			m.CatchesSearchedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatchesSearchedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
