@@ -180,6 +180,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
+| | [flood-speeding-up](flood-speeding-up.md) | How does water pay for the speed that it gains, in any narrowing? |
 | | [flood-ripples](flood-ripples.md) | Why did deep water ripple, and what calms it? |
 | | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-step-in-assembly](flood-step-in-assembly.md) | Where does a whole study's time go, and what is left to gain? |

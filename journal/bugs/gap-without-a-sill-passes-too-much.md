@@ -19,4 +19,6 @@
 
 **What is left.** These still have only friction, as any narrowing of a channel has in this scheme: a gap of over 100 m or 16 cells, one whose ends rise by under 0.5 m from a cell to the next, one between a bank and a hillside, and a bridge over a deep channel. A gap that is nearly drowned passes more than a drowned weir would, up to the free weir's flow. [All of these pass too much](some-gaps-pass-too-much.md), and the search also [takes streets for gaps](streets-are-taken-for-gaps.md).
 
+**Since changed.** [A limit on every face](../flood-speeding-up.md) mended those, and only a sub-grid's layout still uses the search.
+
 **Tests.** `TestAGapWithoutASillPassesNoMoreThanItsCriticalFlow`, `TestGapsOfManyShapesPassTheirCriticalFlowOnCellsOfAnySize` and `TestARiverBetweenTwoLeveesIsNoOpening`.

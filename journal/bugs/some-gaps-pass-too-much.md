@@ -20,10 +20,6 @@ So the land behind fills too soon, and the water before stands too low: 1.1 m wh
 
 **Cause.** The scheme leaves out the head that it takes to speed water up. `hydro/narrows.go` finds none of the undrowned gaps that pass too much, so they have only friction. It finds the drowned one, but the throat's limit is a free weir's flow, whatever the level behind it.
 
-**Left to try.**
+**Fix.** The solver no longer searches for gaps. Water [pays for the speed that it gains](../flood-speeding-up.md) on every face.
 
-- For a drowned gap, charge the throat for the whole of its speed, as if the water before it were still. The weir's formula has that case already, but takes the speed gained from the sill's height, which is zero here.
-- For the others, search in metres and not in cells, at a few levels of water and not by one cell's rise, and let one flank be a hillside. A limit must then count the speed that the water brings, or it will throttle rivers, as it [does streets](streets-are-taken-for-gaps.md).
-- Or delete the search, and charge each face for the speed that its water has gained since the face before. That is the missing term, and would cover every kind. It costs time in each step, and the comparisons with other models must be made again.
-
-**Test.** `TestKnownBug_some_gaps_pass_too_much`, which has one gap of each kind but that beside a river.
+**Test.** `TestEveryKindOfGapPassesWhatBernoulliAllows`.

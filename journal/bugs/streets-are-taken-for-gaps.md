@@ -29,6 +29,6 @@ The oracle takes its gaps from the same search, so it cannot show a false find. 
 
 That has a price. A gap of 20 m in a levee, beside a river of 20 or 40 m, passed 0.97 to 0.98 of its critical flow. It is no longer found, and passes 1.76 to 1.94, with only friction as in release 0.7.0. Beside a river of 50 m it passes 0.99.
 
-**Left to try.** Add the speed that the water brings, from a few widths upstream, to the throat's head. That mends the cause, makes the new rule needless, and [other gaps](some-gaps-pass-too-much.md) need it too.
+**Fix.** The solver no longer searches for gaps. Water [pays for the speed that it gains](../flood-speeding-up.md), and keeps what it has across a side street.
 
-**Tests.** `TestASlopingStreetIsNoGap`, and `TestKnownBug_streets_are_taken_for_gaps` for the wide side streets.
+**Test.** `TestASlopingStreetIsNoGap`.

@@ -64,10 +64,10 @@ func (f *Flood) pass(first, steps int) {
 		for step := max(turn-len(f.bands)+1, 0); step <= min(turn, steps-1); step++ {
 			b := &f.bands[turn-step]
 			if first+step == 0 {
-				f.surveyBand(b, b.blocks)
+				f.surveyBand(b, b.blocks, float32(1-float64((1-calmShare)/mostSteps*f.pace.steps)))
 				b.rippling = s.findRippling(b.open, b.rippling)
 			} else if b.checked {
-				f.surveyBand(b, s.takeMarked(b))
+				f.surveyBand(b, s.takeMarked(b), 1)
 			}
 			f.step(b, first, step)
 			if step == steps-1 && !f.river.Steady && !f.bores.seen {
@@ -87,11 +87,11 @@ func (f *Flood) pass(first, steps int) {
 	}
 }
 
-func (f *Flood) surveyBand(b *band, blocks []int32) {
+func (f *Flood) surveyBand(b *band, blocks []int32, followed float32) {
 	if len(blocks) == 0 {
 		return
 	}
-	for _, block := range f.solver.survey(blocks) {
+	for _, block := range f.solver.survey(blocks, followed) {
 		if f.solver.reached.open.add(int(block)) {
 			b.open = append(b.open, block)
 		}

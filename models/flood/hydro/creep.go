@@ -19,8 +19,9 @@ const (
 	// levelSlope is the most that a pool's surface has.
 	levelSlope = 1e-4
 	// A pool's rise is steady if it has changed by under mostFade since the stretch before.
-	// Such pools must have taken pooledShare of the water that the flood has stored.
-	mostFade, pooledShare = 0.25, 0.9
+	// Such pools must have taken pooledShare of the water that the flood has stored. Any other water is left behind, so
+	// these keep a flood that is cut short within a few hours of its true rise.
+	mostFade, pooledShare = 0.05, 0.98
 	// A skip is on trial for two stretches, since in the first its pools spread over their shores. In the second, each
 	// that it lifted by over harmlessLift metres must rise by keptRise of what it did before, and end no lower than it was lifted.
 	trialStretches, harmlessLift, keptRise = 2, 0.001, 0.1
@@ -54,8 +55,8 @@ func (f *Flood) skip(c *creep, most float64) {
 	if c.depth == nil {
 		c.depth, c.rise = make([]float32, len(s.depth)), make([]float32, len(s.depth))
 	}
-	stretches := min(mostSkipped, math.Floor((most-f.Seconds)/settlingSeconds)-trialStretches)
-	if c.stretches >= trialStretches && stretches >= 1 && f.skipAtMost(c, stretches) {
+	left := math.Floor((most-f.Seconds)/settlingSeconds) - trialStretches
+	if c.stretches >= trialStretches && left >= 1 && f.skipAtMost(c, left) {
 		c.stretches = 0
 	}
 	for _, block := range s.reached.list() {
@@ -93,8 +94,8 @@ func (c *creep) hasStopped(s *solver, p pool) bool {
 	return first+second < 0 || second < keptRise*p.rise*float64(len(p.places))
 }
 
-// skipAtMost reports whether the water has risen steadily enough.
-func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
+// skipAtMost takes the stretches that are left, and reports whether the water has risen steadily enough.
+func (f *Flood) skipAtMost(c *creep, left float64) bool {
 	s, pools := f.solver, f.solver.risingPools(c)
 	var pooled, largest, itsRise float64
 	for _, p := range pools {
@@ -108,7 +109,7 @@ func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
 	}
 	entered := f.Entered - c.balance.Entered
 	stored := (entered - (f.Exited - c.balance.Exited)) / f.edges.area
-	stretches = math.Floor(math.Ldexp(min(stretches, mostSkippedRise/itsRise), -c.undone))
+	stretches := math.Floor(math.Ldexp(min(left, mostSkipped, mostSkippedRise/itsRise), -c.undone))
 	length := f.snapshotLength()
 	if largest == 0 || pooled < pooledShare*stored || stretches < 1 || 4*uint64(length) > s.terrain.SnapshotBytes() {
 		return false
@@ -122,7 +123,7 @@ func (f *Flood) skipAtMost(c *creep, stretches float64) bool {
 			c.lifted = append(c.lifted, p)
 		}
 	}
-	stretches = min(stretches, added/max(stored, pooled)) // in which so much water comes
+	stretches = min(left, added/max(stored, pooled)) // in which so much water comes
 	f.Seconds += float64(stretches * settlingSeconds)
 	for every := f.river.Watch.Seconds; every > 0 && float64(len(f.History))*every < f.Seconds; {
 		f.watch(float64(len(f.History)) * every)

@@ -1,10 +1,13 @@
 package hydro_test
 
 import (
+	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -83,6 +86,37 @@ func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
 			if depth := flood.Depth(hollow); depth > 0.001 || math.Abs(flood.Lost()) > 1e-6 {
 				t.Errorf("seed %d: cell %d has %.3f m of water, with %+v", seed, hollow, depth, flood.Balance)
 			}
+		}
+	}
+}
+
+var cutFloods = flag.Int("cut-floods", 30, "how many made-up sites to flood for 96 hours, with the skip and without")
+
+// A study's error of cut floods is what their water adds when they are run on. A skip must move no depth by more than that.
+func TestASkipMovesACutFloodByLessThanItsStatedError(t *testing.T) {
+	tier.Numerical(t)
+	for seed := range uint64(*cutFloods) {
+		for parts := 1; parts <= 3 && seed%3 > 0; parts++ { // floods on the smallest cells settle
+			t.Run(fmt.Sprint(seed, parts), func(t *testing.T) {
+				t.Parallel()
+				river, flow, _ := besideHollows(seed)
+				skipped, depth := floodOn(river, parts, flow)
+				if skipped.Seconds < river.MostSeconds {
+					return
+				}
+				var atEnd []float64
+				for cell := range river.Terrain.Bed {
+					atEnd = append(atEnd, depth(cell))
+				}
+				skipped.RunOn()
+				river.Seconds = river.MostSeconds
+				_, plain := floodOn(river, parts, flow)
+				for cell, got := range atEnd {
+					if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
+						t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m with no skip", cell, got, stated, plain(cell))
+					}
+				}
+			})
 		}
 	}
 }

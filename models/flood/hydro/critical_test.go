@@ -125,7 +125,7 @@ func streetDepths(block, sideStreet float64) (shares []float64) {
 }
 
 func TestASlopingStreetIsNoGap(t *testing.T) {
-	for _, c := range []struct{ block, sideStreet float64 }{{40, 10}, {20, 10}, {40, 20}} {
+	for _, c := range []struct{ block, sideStreet float64 }{{40, 10}, {20, 10}, {40, 20}, {40, 30}} {
 		if shares := streetDepths(c.block, c.sideStreet); slices.Max(shares) > 1.2 {
 			t.Errorf("with %+v, its water is %.2f times as deep as it should be", c, shares)
 		}

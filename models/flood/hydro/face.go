@@ -20,8 +20,8 @@ const (
 // and slower. So friction over the higher bed is multiplied by 1 − Relief·(1 − r³), where r is the
 // shallower depth ÷ the deeper. Without that, each step in a bed would cost a loss that halves with the cells.
 //
-// The scheme knows nothing of the head that it takes to speed water up, and over a levee that is
-// most of the loss. So a face that climbs a crest costs at least the head u²/2g that the water gains,
+// Over a levee, most of the loss is the head that it takes to speed the water up,
+// and that may all be spent on one face. So a face that climbs a crest costs at least the head u²/2g that the water gains,
 // and no face on a crest passes more than the critical flow. Together they give a broad-crested weir,
 // free or drowned, whatever the size of the cells.
 type Face struct {

@@ -20,15 +20,14 @@ func (s *solver) findRelief(open []int32, axis, ahead int) {
 	for _, block := range open {
 		at := int(block)
 		f, g, near, far := faceOf(faces, at, axis), groundOf(ground, at, axis), depth.Load(at), depth.Load(at+ahead)
-		staircase, weir := vec.Magnitude(g.Load(crest)), zero
+		staircase, weir := g.Load(crest), zero
 		if vec.Any(staircase.Greater(zero)) {
 			overNear, overFar, last := near.Sub(f.Load(nearSill)), far.Sub(f.Load(farSill)), speeds.Load(at)
 			h, fall := vec.Larger(vec.Larger(overNear, floor), overFar), overNear.Sub(overFar)
 			approach := h.Add(vec.Select(vec.Select(last.NotEqual(zero), last, fall).Greater(zero), f.Load(nearSill), f.Load(farSill)))
 			drop := vec.Larger(fall.Abs(), floor)
 			spent := spentOn(h, drop)
-			least := vec.Select(zero.Greater(g.Load(crest)), vec.Of(freeWeir), one)
-			weir = overCrest(h, spent, gained(h, h.Sub(spent), approach, one), least).Mul(drop).Mul(staircase).Mul(perMetre)
+			weir = overCrest(h, spent, gained(h, h.Sub(spent), approach, one), one).Mul(drop).Mul(staircase).Mul(perMetre)
 		}
 		f.Store(drag, g.Load(roughness).Mul(eased(f.shallowness(near, far, dry), reliefOf(staircase, plain, one), one)))
 		f.Store(weirDrag, weir)
@@ -46,10 +45,10 @@ func gained(head, over, approach, one vec.F) vec.F {
 	return vec.Smaller(one.Sub(slower.Mul(slower)), one.Sub(head.Div(approach)).Mul(vec.Of(4)))
 }
 
-// overCrest returns g·head ÷ u² for the most flow u·head that a weir passes, or else the least, which at 1 is critical flow.
-func overCrest(head, spent, gained, least vec.F) vec.F {
+// overCrest returns g·head ÷ u² for the most flow u·head that a weir passes, or else for critical flow.
+func overCrest(head, spent, gained, one vec.F) vec.F {
 	faster := head.Div(head.Sub(spent))
-	return vec.Larger(gained.Mul(faster).Mul(faster).Mul(head).Div(spent.Add(spent)), least)
+	return vec.Larger(gained.Mul(faster).Mul(faster).Mul(head).Div(spent.Add(spent)), one)
 }
 
 // shallowness returns the depth over the face's higher bed, as a share of the deeper cell's.

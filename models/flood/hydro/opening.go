@@ -5,13 +5,6 @@ import (
 	"slices"
 )
 
-// The water that comes to a gap in a bank is nearly still, so it must spend its head on speeding up, even if the gap has no sill.
-// Friction alone would let three times as much through. So the narrowest line of each gap is a crest that passes no more than
-// a free weir would. See journal/bugs/gap-without-a-sill-passes-too-much.md.
-
-// freeWeir is g·head ÷ u² for that flow, u·head, which is 1.705·head^1.5.
-const freeWeir = 27.0 / 8
-
 // An Opening is the narrows of one gap in a bank, which water passes in turn. Its throat, the narrowest, is first.
 type Opening []Narrows
 
@@ -45,17 +38,6 @@ func (t *Terrain) Openings() (openings []Opening) {
 }
 
 func (n Narrows) squaredWidth() float64 { return float64(len(n.Faces)*len(n.Faces)) / n.Slant }
-
-// throats returns the slant of each face that is in one.
-func (t *Terrain) throats() map[int]float64 {
-	slants := map[int]float64{}
-	for _, o := range t.Openings() {
-		for _, face := range o[0].Faces {
-			slants[face] = o[0].Slant
-		}
-	}
-	return slants
-}
 
 // CellsOf returns the two that share a face.
 func (t *Terrain) CellsOf(face int) (near, far int) {

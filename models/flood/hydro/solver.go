@@ -14,6 +14,8 @@
 // The papers advance the flow instead of the speed. Both come to the same steady flood, but
 // that form breaks into waves on a steep river, and needs the smoothing to hold it together.
 //
+// Water also pays for the speed that it gains in a narrowing: see speedup.go.
+//
 // The fastest wave limits the step, but a steady flood does not depend on waves. So some time into one, the
 // faces under the deepest water get more inertia, which slows their waves and leaves their steady flow as it is.
 //
@@ -85,7 +87,6 @@ type solver struct {
 	dry      float32
 	relief   float32 // of a face on no crest
 	stride   int
-	throats  map[int]float64 // nil with a Subgrid, whose sections have them
 
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
 	depth       []float32
@@ -93,6 +94,8 @@ type solver struct {
 	before      []float32    // the depth before the last step
 	seen        []float32    // the depth when it was last surveyed
 	speed, flow [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
+	brought     []float32    // (the speed that a cell's water has paid for ÷ that at which it arrives)², or zero for no limit
+	charge      [2][]float32 // the head that each face takes for speeding its water up ÷ that of its speed
 	// A block's part of these is filled in when the water first comes near.
 	faces, ground []float32
 	land          []float32 // the share of a cell that rain falls on
@@ -123,7 +126,7 @@ const (
 	faceLength
 
 	// A survey first fills in drag as the g·n² of the face's bed, and these two, and findFriction makes the rest of them.
-	weirDrag  = crossDrag // the least drag for a second, which is zero on no crest
+	weirDrag  = crossDrag // the least drag for a second, for a crest or a narrowing
 	stiffness = push      // the depth that sets the speed of its waves ÷ h, which is 1 without a Subgrid
 )
 
@@ -132,7 +135,7 @@ func faceOf(faces vec.Plane, block, axis int) face {
 	return face{faces.From(block*(2*faceLength/vec.Lanes) + axis*faceLength)}
 }
 
-// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest, which is negative in the throat of an Opening.
+// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest.
 const (
 	roughness = iota * vec.Lanes
 	crest
@@ -145,7 +148,7 @@ func groundOf(ground vec.Plane, block, axis int) vec.Plane {
 
 // FloodBytes returns the most memory that a flood takes, with its terrain and all that is read from it.
 func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
-	const planes, blockLists, bedAndOutputs = 11, 6, 24
+	const planes, blockLists, bedAndOutputs = 14, 6, 24
 	perPlace := 4*planes + 4*2*(faceLength+groundLength)/vec.Lanes + blockLists + bedAndOutputs
 	if withRoughness {
 		perPlace += 16
@@ -165,7 +168,7 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 	if size > manyPlaces {
 		runtime.GC() // or the last flood's planes would stay beside these
 	}
-	for i, plane := range []*[]float32{&s.depth, &s.before, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1]} {
+	for i, plane := range []*[]float32{&s.depth, &s.before, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.brought, &s.charge[0], &s.charge[1]} {
 		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
 		stagger := 128 * i
 		*plane = make([]float32, stagger+size)[stagger:]
@@ -178,8 +181,6 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 			panic("the sub-grid is not this terrain's")
 		}
 		s.water, s.reached.lay = make([]float32, size), s.laySections
-	} else {
-		s.throats = terrain.throats()
 	}
 	return s
 }
@@ -196,9 +197,6 @@ func (s *solver) lay(block int) {
 			}
 			s.land[block+lane] = 1
 			if f, open := t.Face(row*t.Columns+first+lane, axis, &s.settings); open {
-				if slant, found := s.throats[2*(row*t.Columns+first+lane)+axis]; found {
-					f.Crest = -max(f.Crest, slant)
-				}
 				above := float32(f.Above) + s.dry
 				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+above, positive(float32(-f.Rise))+above
 				ground[roughness+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Crest)

@@ -40,7 +40,6 @@ const (
 const (
 	sectionRise = iota * vec.Lanes // from this cell's bed to the next one's
 	sectionFall                    // such as UsualFall, and zero on a crest
-	sectionWeir                    // the least of overCrest
 	firstStrip
 )
 
@@ -118,14 +117,10 @@ func (t *Terrain) SetStore(cell int, beds []float64) {
 }
 
 // SetSection opens a cell's face to the east (axis 0) or south (axis 1). Its fall is as [UsualFall], and zero on a crest.
-// It may cross the throat of an [Opening].
-func (t *Terrain) SetSection(cell, axis int, strips []Strip, fall float64, isThroat bool) {
+func (t *Terrain) SetSection(cell, axis int, strips []Strip, fall float64) {
 	section := t.Subgrid.section(t.place(cell), axis)
 	section[sectionRise] = float32(t.Bed[cell+[...]int{1, t.Columns}[axis]] - t.Bed[cell])
 	section[sectionFall] = float32(fall)
-	if section[sectionWeir] = 1; isThroat {
-		section[sectionWeir] = freeWeir
-	}
 	for i, strip := range strips {
 		row := section[firstStrip+i*stripLength:]
 		row[stripSill], row[stripStep], row[stripWidth] = float32(strip.Sill-t.Bed[cell]), float32(strip.Step), float32(strip.Width)
@@ -158,6 +153,9 @@ func (s *solver) laySections(block int) {
 			}
 			cell := (at/s.stride-margin)*t.Columns + at%s.stride
 			ground[roughness] = float32(gravity * s.settings.manning2(cell, cell+ahead))
+			if section[sectionFall] == 0 {
+				ground[crest] = 1
+			}
 		}
 	}
 }
@@ -203,7 +201,7 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 				sill := section.Load(strip + stripSill).Sub(vec.Select(vec.Select(last.NotEqual(zero), last, fall).Greater(zero), zero, rise))
 				drop, top := vec.Larger(drop, floor), top.Sub(onCrest)
 				spent := spentOn(h, drop)
-				weir := overCrest(h, spent, gained(h, h.Sub(spent), h.Add(vec.Larger(sill, dry)), one), section.Load(sectionWeir))
+				weir := overCrest(h, spent, gained(h, h.Sub(spent), h.Add(vec.Larger(sill, dry)), one), one)
 				weir = weir.Mul(drop).Mul(root).Mul(onCrest).Div(known.Load(roughness).Mul(side).Add(floor))
 				along := top.Mul(vec.Larger(drop.Div(h.Mul(vec.Of(mostSpent))), one))
 				conveyed = smooth.Div(vec.Larger(friction.Mul(one.Sub(top)), weir).Add(along).Sqrt())

@@ -29,6 +29,7 @@ func (s *solver) room(blocks []int32) []int32 {
 // about to be expected metres deep, and waves may be slowed to a share of those in the deepest.
 func (s *solver) stableStep(expected, slowed float64) float64 {
 	s.reached.visitUnspread(s.wake)
+	s.carrySpeeds(s.reached.list())
 	wave := gravity * max(slowed*slowed*float64(s.noteDepths(s.reached.list())), expected, shallowestWave)
 	s.slowest = float32(wave)
 	if slowed == 1 && s.terrain.Subgrid.Size == 0 { // no face is then stiffer than the deepest water, but that may rise
@@ -79,8 +80,8 @@ func (s *solver) findChanged(blocks, room []int32) []int32 {
 }
 
 // survey prepares some blocks for steps of s.dt, and returns those that have a wet face. A face that is
-// dry now stays closed until its next survey.
-func (s *solver) survey(blocks []int32) (open []int32) {
+// dry now stays closed until its next survey. See limitSpeeds for what is followed.
+func (s *solver) survey(blocks []int32, followed float32) (open []int32) {
 	if s.terrain.Subgrid.Size > 0 {
 		s.findSections(blocks, eastward, 1)
 		s.findSections(blocks, southward, s.stride)
@@ -90,6 +91,8 @@ func (s *solver) survey(blocks []int32) (open []int32) {
 		s.findRelief(open, eastward, 1)
 		s.findRelief(open, southward, s.stride)
 	}
+	s.limitSpeeds(open, eastward, 1, s.stride, followed)
+	s.limitSpeeds(open, southward, s.stride, 1, followed)
 	s.findFriction(open, eastward, 1, s.stride)
 	s.findFriction(open, southward, s.stride, 1)
 	return open

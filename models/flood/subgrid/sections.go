@@ -142,8 +142,9 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 		face, _ := l.fine.Face(c.at, c.axis, l.settings)
 		strip := hydro.Strip{Sill: c.sill, Width: 1 / float64(l.Size)}
 		if p, inOpening := l.passages[c.face()]; p.slant > 0 {
-			// A crest's top adds its friction to the weir's loss. That of the throat's own face is within that loss.
-			strip.Step, strip.Width, strip.Crest = openStep, strip.Width/math.Sqrt(max(face.Crest, p.slant)), 1+max(p.length-1, 0)/float64(l.Size)
+			// A crest's top adds its friction to the weir's loss.
+			// On the fine cells, the flow over a sill goes partly by its bank's slant, and partly by the throat's.
+			strip.Step, strip.Width, strip.Crest = openStep, strip.Width/math.Sqrt(max((face.Crest+p.slant)/2, p.slant)), 1+p.length/float64(l.Size)
 		} else if inOpening && face.Crest == 0 {
 			strip.Step, strip.Width = face.Rise, strip.Width*math.Sqrt(float64(l.Size)/p.length*cmp.Or(manning2, face.Manning2)/face.Manning2)
 		} else if across := l.crestBeside(c); face.Crest == 0 && across > 0 && barred {
@@ -171,7 +172,7 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 	for len(strips) > l.Coarse.Subgrid.Strips() {
 		strips = mergeClosest(strips)
 	}
-	l.Coarse.SetSection(s.cell, s.axis, strips, fall, slices.ContainsFunc(contacts, func(c contact) bool { return l.passages[c.face()].slant > 0 }))
+	l.Coarse.SetSection(s.cell, s.axis, strips, fall)
 	return strips
 }
 

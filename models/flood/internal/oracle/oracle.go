@@ -3,13 +3,18 @@
 package oracle
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-const gravity = 9.80665
+const (
+	gravity = 9.80665
+
+	coastingDepths, freeGain, mostBrought = 150, 3, 32
+)
 
 // Flood is the water on a river that has one roughness, and no sea or rain.
 type Flood struct {
@@ -19,23 +24,17 @@ type Flood struct {
 	river             *hydro.River
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
 	faces             [2][]hydro.Face
-	isThroat          map[int]bool
+	brought           []float64 // the square of the speed that each cell's water has paid for
 }
 
 // New returns the dry river.
 func New(r *hydro.River) *Flood {
 	field := func() []float64 { return make([]float64, len(r.Terrain.Bed)) }
-	f := &Flood{Depth: field(), river: r, isThroat: map[int]bool{}, speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
+	f := &Flood{Depth: field(), river: r, brought: field(), speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
 	for axis := range f.faces {
 		for cell := range r.Terrain.Bed {
 			face, _ := r.Terrain.Face(cell, axis, &r.Settings)
 			f.faces[axis] = append(f.faces[axis], face)
-		}
-	}
-	for _, opening := range r.Terrain.Openings() {
-		for _, face := range opening[0].Faces {
-			f.faces[face%2][face/2].Crest = max(f.faces[face%2][face/2].Crest, opening[0].Slant)
-			f.faces[face%2][face/2].Relief, f.isThroat[face] = 1, true
 		}
 	}
 	return f
@@ -87,6 +86,7 @@ func (f *Flood) fastest() (speed float64) {
 func (f *Flood) step(dt float64) {
 	t := &f.river.Terrain
 	strides := [2]int{1, t.Columns}
+	f.carrySpeeds()
 	for axis, ahead := range strides {
 		for from := range len(t.Bed) - ahead {
 			f.next[axis][from], f.flow[axis][from] = 0, 0
@@ -110,9 +110,9 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 	t, settings, face := &f.river.Terrain, &f.river.Settings, f.faces[axis][from]
 	near, far := t.Bed[from]+f.Depth[from], t.Bed[to]+f.Depth[to]
 	u, slope := f.speed[axis][from], (far-near)/t.CellSize
-	free, upwind := u-gravity*slope*dt, far
+	free, upwind, source := u-gravity*slope*dt, far, to
 	if free > 0 {
-		upwind = near
+		upwind, source = near, from
 	}
 	h := upwind - max(t.Bed[from], t.Bed[to]) - face.Above - settings.DryDepth
 	if h <= 0 || face.Manning2 == 0 {
@@ -131,13 +131,61 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 	if drop := math.Abs(far - near); face.Crest > 0 && drop > 0 {
 		// Over a crest, the drag must hold this drop to the speed that a weir allows.
 		weir := weirSpeed(h, drop, h+face.Above+max(math.Copysign(1, free)*face.Rise, 0))
-		if f.isThroat[2*from+axis] {
-			weir = min(weir, 2.0/3*math.Sqrt(2.0/3*gravity*h))
-		}
 		k = max(k, dt*gravity*math.Abs(slope)*face.Crest/(weir*weir))
+	}
+	had, along, across := f.brought[source], f.leaving(source, axis), f.leaving(source, 1-axis)
+	if drop := math.Copysign(1, free) * (near - far); had > 0 && had < along+across && drop > 0 {
+		// Bernoulli limits the whole velocity, and no face is taken to have less than half of its square.
+		critical := 2.0 / 3 * (h + had/(2*gravity)) // a depth
+		allowed := min(had+2*gravity*drop, gravity*critical*critical*critical/(h*h)) * max(along/(along+across), 0.5)
+		k = max(k, dt*gravity*math.Abs(slope)/allowed)
 	}
 	u = 2 * free / (linear + math.Sqrt(linear*linear+4*k*math.Abs(free)))
 	return u, u * h
+}
+
+// leaving returns the square of the speed at which water leaves a cell along an axis.
+func (f *Flood) leaving(cell, axis int) float64 {
+	speed := max(f.speed[axis][cell], 0)
+	if behind := cell - [2]int{1, f.river.Terrain.Columns}[axis]; behind >= 0 {
+		speed = max(speed, -f.speed[axis][behind])
+	}
+	return speed * speed
+}
+
+// carrySpeeds gives each cell the mean, by flow, of what the water that enters it has paid for.
+func (f *Flood) carrySpeeds() {
+	t := &f.river.Terrain
+	cells := make([]struct {
+		in, out, sum float64
+		came         [2]float64 // the square of the fastest inflow on each axis
+	}, len(t.Bed))
+	own := func(cell int) float64 { return f.leaving(cell, 0) + f.leaving(cell, 1) }
+	for axis, ahead := range [2]int{1, t.Columns} {
+		for cell, q := range f.flow[axis] {
+			if q == 0 {
+				continue
+			}
+			from, to, face := cell, cell+ahead, f.faces[axis][cell]
+			if q < 0 {
+				from, to, q = to, from, -q
+			}
+			coasting, had := coastingDepths*max(f.Depth[from], 0), cmp.Or(f.brought[from], freeGain*own(from))
+			paid := max((had*coasting+freeGain*own(from)*t.CellSize)/(coasting+t.CellSize), own(from))
+			if level := t.Bed[from] + f.Depth[from]; face.Crest > 0 {
+				head := level - max(t.Bed[from], t.Bed[to]) - face.Above - f.river.Settings.DryDepth
+				paid += 2 * gravity * max(min(level-t.Bed[to]-f.Depth[to], head/3), 0)
+			}
+			cells[from].out, cells[to].in, cells[to].sum = cells[from].out+q, cells[to].in+q, cells[to].sum+q*paid
+			cells[to].came[axis] = max(cells[to].came[axis], f.speed[axis][cell]*f.speed[axis][cell])
+		}
+	}
+	for cell, c := range cells {
+		f.brought[cell] = 0
+		if added := max(c.out-c.in, 0); c.in > added {
+			f.brought[cell] = min((c.sum+added*freeGain*own(cell))/(c.in+added), mostBrought*(c.came[0]+c.came[1]))
+		}
+	}
 }
 
 // weirSpeed returns the most flow, ÷ the head, that can pass a crest from water of some depth.
