@@ -77,13 +77,13 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			status, message := ErrNeedsChunks.Status, ErrNeedsChunks.Message
+			status, message, retryAfter := ErrNeedsChunks.Status, ErrNeedsChunks.Message, 0.0
 			if !errors.Is(err, ErrNeedsChunks) {
 				c.passOver(gateway)
 				status, message = http.StatusBadGateway, ErrUnavailable.Error()
 			}
 			if refused, ok := errors.AsType[*pki.TunnelRefusal](err); ok {
-				message = refused.Reason
+				message, retryAfter = refused.Reason, refused.RetryAfter
 			}
 			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || errors.Is(context.Cause(ctx), errSilent) {
 				if tries > 1 && r.Method == http.MethodGet {
@@ -95,7 +95,7 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			}
 			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(status)
-			_ = json.NewEncoder(w).Encode(Error{Message: message})
+			_ = json.NewEncoder(w).Encode(Error{Message: message, RetryAfter: retryAfter})
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))

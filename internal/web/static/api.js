@@ -37,10 +37,12 @@ export class Refusal extends Error {
   /**
    * @param {number} status
    * @param {string} message
+   * @param {boolean} busy the pool works, but has more than it can take
    */
-  constructor(status, message) {
+  constructor(status, message, busy) {
     super(message);
     this.status = status;
+    this.busy = busy;
   }
 }
 
@@ -54,6 +56,6 @@ export async function call(path, options) {
   const folder = response.headers.get("Tidepool-Folder");
   if (folder) localStorage.setItem("folder", folder);
   const body = await response.json();
-  if (!response.ok) throw new Refusal(response.status, body.error);
+  if (!response.ok) throw new Refusal(response.status, body.error, !!body.retry_after);
   return body;
 }

@@ -88,7 +88,7 @@ function describeOutage(error) {
   let cause = "The pool does not answer.";
   if (error instanceof Refusal) {
     // The gateway's words name the coordinators that are silent.
-    cause = error.status === gatewayDown ? "No gateway of the pool answers." : `The pool does not serve just now: ${error.message.replace(/\.$/, "")}.`;
+    cause = error.status === gatewayDown ? "No gateway of the pool answers." : `The pool is ${error.busy ? "busy" : "paused"}: ${error.message.replace(/\.$/, "")}.`;
   }
   return `${cause} Accepted work is safe, and jobs will go on by themselves. This page is still trying.`;
 }
