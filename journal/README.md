@@ -146,6 +146,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
 | | [volunteers-terms](volunteers-terms.md) | What did the agent misread of its machine, and what caps its traffic? |
+| | [offices](offices.md) | How do an office's terms reach 5,000 machines, at no cost for each vote? |
 | | [finding-a-route](finding-a-route.md) | How does a laptop reach the pool from any network? |
 | | [service-accounts](service-accounts.md) | Under which account does the service run? |
 | | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
