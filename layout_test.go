@@ -79,6 +79,14 @@ func TestReplayNeedsNoNetwork(t *testing.T) {
 	}
 }
 
+func TestADesktopGetsOnlyTheAgent(t *testing.T) {
+	for pkg := range packages.Postorder(load(t, packages.NeedImports|packages.NeedDeps, "./cmd/tidepool-agent")) {
+		if within(pkg.PkgPath, "client", "models", "internal/pool", "internal/replica", "internal/gateway", "internal/objects") {
+			t.Errorf("the program for desktops depends on %s", pkg.PkgPath)
+		}
+	}
+}
+
 func TestPublicPackagesExposeNoInternalTypes(t *testing.T) {
 	for _, pkg := range load(t, packages.NeedTypes, "./client", "./kernel", "./sheet") {
 		for _, name := range pkg.Types.Scope().Names() {

@@ -25,10 +25,10 @@ def go(source: Path, *args: object) -> str:
     return subprocess.check_output(["go", "-C", str(source), *map(str, args)], text=True).strip()
 
 
-def build(source: Path, version: str, program: Path) -> None:
+def build(source: Path, command: str, version: str, program: Path) -> None:
     """Builds as a release is built, but for the scenario's own server and key."""
     channel = f"-X {AGENT}/update.source=http://127.0.0.1:{server.server_port} -X {AGENT}/update.keys={key} -X {AGENT}/update.interval=1s"
-    go(source, "build", "-buildvcs=false", f"-ldflags=-s -w -X {AGENT}.version={version} {channel}", "-o", program, "./cmd/tidepool")
+    go(source, "build", "-buildvcs=false", f"-ldflags=-s -w -X {AGENT}.version={version} {channel}", "-o", program, "./cmd/" + command)
 
 
 def machines() -> list[Json]:
@@ -56,7 +56,7 @@ threading.Thread(target=server.serve_forever, daemon=True).start()
 key = go(REPOSITORY, "run", "./packaging/sign", "new-key", WORK / "release.key")
 newer = WORK / "v0.8.0" / ("linux_" + {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()])
 with ThreadPoolExecutor() as builders:
-    list(builders.map(build, [WORK / "0.7.0", REPOSITORY], ["v0.7.0", "v0.8.0"], [WORK / "tidepool-0.7.0", newer]))
+    list(builders.map(build, [WORK / "0.7.0", REPOSITORY], ["tidepool", "tidepool-agent"], ["v0.7.0", "v0.8.0"], [WORK / "tidepool-0.7.0", newer]))
 
 new_pool()
 invitation = invite("County Hall", "--uses", 3)

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,22 +22,9 @@ func connect() (*client.Client, error) {
 // A poolAction is the body of a command that talks to a pool.
 type poolAction func(cmd *cobra.Command, pool *client.Client, args []string) error
 
-// command makes a command from its usage line, in which each word after the name is
-// an argument. The last may be left out if it is in brackets, and may repeat if it ends with "...".
-func command(use, short, example string, run func(cmd *cobra.Command, args []string) error) *cobra.Command {
-	most := len(strings.Fields(use)) - 1
-	return &cobra.Command{
-		Use: use, Short: short, Example: "  " + strings.ReplaceAll(example, "\n", "\n  "), RunE: run,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if len(args) < most-strings.Count(use, "[") || len(args) > most && !strings.HasSuffix(use, "...") {
-				return fmt.Errorf("wrong number of arguments; usage: %s", cmd.UseLine())
-			}
-			return nil
-		},
-	}
-}
+var command = cli.Command
 
-// poolCommand is [command] for one that talks to a pool.
+// poolCommand is [cli.Command] for one that talks to a pool.
 func poolCommand(use, short, example string, action poolAction) *cobra.Command {
 	return command(use, short, example, func(cmd *cobra.Command, args []string) error {
 		pool, err := connect()
@@ -72,12 +57,6 @@ func parentCommand(name, short string, children ...*cobra.Command) *cobra.Comman
 	return parent
 }
 
-// show returns what prints the results of a client's call, or passes on its error.
 func show[T any](cmd *cobra.Command, text func(io.Writer, T)) func(T, error) error {
-	return func(result T, err error) error {
-		if err != nil {
-			return err
-		}
-		return cli.Print(cmd, result, func(w io.Writer) { text(w, result) })
-	}
+	return cli.Show(cmd, text)
 }

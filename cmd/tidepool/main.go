@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/agentcli"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
@@ -15,9 +16,6 @@ func main() { os.Exit(cli.Main(newRoot())) }
 
 func newRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false // they are added in the order of use
-	if len(os.Args) > 1 {
-		cobra.MousetrapHelpText = "" // Explorer also starts the agent at log-in, and that is no double click
-	}
 	root := &cobra.Command{
 		Use:     "tidepool",
 		Short:   "Run simulations on untrusted machines, and seal a result that anyone can replay",
@@ -31,7 +29,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand(), newRetryCommand())
 
-	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand(), newOfficeCommand())
+	addGroup(root, "Volunteers", append(agentcli.Commands(), newOfficeCommand())...)
 
 	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newKeeperCommand(),
 		newRestoreCommand(), newRecoverCommand(), newReplaceKeysCommand())

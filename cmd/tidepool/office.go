@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/agentcli"
 	"github.com/tidepool-compute/tidepool/internal/terms"
 )
 
@@ -56,7 +57,7 @@ func writeMachines(w io.Writer, page client.MachinePage) {
 
 func newOfficeSetCommand() *cobra.Command {
 	var given terms.Terms
-	flags := termsFlags(&given)
+	flags := agentcli.TermsFlags(&given)
 	cmd := poolCommand("set", "Show or change the limits that every machine keeps, beside its own",
 		`tidepool office set --hours "Mon-Fri 18-8, Sat-Sun" --rate 10Mbit/s`, func(cmd *cobra.Command, pool *client.Client, _ []string) error {
 			var all map[string]json.RawMessage
@@ -113,6 +114,6 @@ func newOfficePauseCommand() *cobra.Command {
 			pause.Pause(until)
 			return show(cmd, writeOfficeTerms)(pool.ChangeTerms(cmd.Context(), client.Terms{Paused: &pause.Paused, PausedUntil: pause.PausedUntil}))
 		})
-	readEnd = pauseFlag(cmd)
+	readEnd = agentcli.PauseFlag(cmd)
 	return cmd
 }

@@ -48,7 +48,7 @@ func (p publisher) build(env []string, versions ...string) []string {
 	for i, version := range versions {
 		programs[i] = filepath.Join(p.TempDir(), "tidepool.exe")
 		flags := fmt.Sprintf("-ldflags=-s -w -X %[1]s.version=%s -X %[1]s/update.source=%[3]s -X %[1]s/update.keys=%[4]s -X %[1]s/update.interval=1s", agent, version, p.url, p.public)
-		build := exec.Command("go", "build", "-buildvcs=false", flags, "-o", programs[i], "../../../cmd/tidepool")
+		build := exec.Command("go", "build", "-buildvcs=false", flags, "-o", programs[i], "../../../cmd/tidepool-agent")
 		build.Env, build.Stderr = append(os.Environ(), env...), p.Output()
 		builds.Go(func() {
 			if err := build.Run(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
@@ -70,6 +71,9 @@ func TestWineAndLinuxAgentsSealJobsThroughAKillAPauseAndAnUpdate(t *testing.T) {
 	}
 }
 
+// theService is held by the test that has Wine's one machine-wide agent.
+var theService sync.Mutex
+
 // Wine has a service manager, but runs every service as its one user.
 func TestWineInstallsUpgradesAndRemovesTheService(t *testing.T) {
 	env := windowsBuild(t)
@@ -83,6 +87,8 @@ func TestWineInstallsUpgradesAndRemovesTheService(t *testing.T) {
 		t.Helper()
 		pooltest.Eventually(t, "it was "+state, func() bool { return strings.Contains(v.wine(programs[0], "agent", "status"), state) })
 	}
+	theService.Lock()
+	defer theService.Unlock()
 	v.wine(programs[0], "join", "--unattended", "--invitation-file", invitation, "--busy-percent", "0", "--mains-only=false")
 	await("waiting")
 	service := v.wine("reg", "query", `HKLM\System\CurrentControlSet\Services\tidepool-agent`)
@@ -99,3 +105,46 @@ func TestWineInstallsUpgradesAndRemovesTheService(t *testing.T) {
 		t.Errorf("%v are left: %v", left, err)
 	}
 }
+
+func TestWineInstallsUpgradesAndRemovesTheMSI(t *testing.T) {
+	env := windowsBuild(t)
+	if _, err := exec.LookPath("wixl"); err != nil {
+		t.Skip("this needs wixl")
+	}
+	v, p := newVillage(t, 0), newPublisher(t)
+	programs, versions := p.build(env, "v1.0.0", "v1.1.0", "v1.2.0"), []string{"1.0.0", "1.1.0"}
+	installers := make([]string, len(versions))
+	for i, version := range versions {
+		installers[i] = filepath.Join(t.TempDir(), "agent.msi")
+		if output, err := exec.Command("../../../packaging/msi", programs[i], version, installers[i]).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	invitation := filepath.Join(t.TempDir(), "an invitation")
+	must(0, os.WriteFile(invitation, []byte(v.invite("office").Word), 0o600))
+	programFiles := filepath.Join(os.Getenv("WINEPREFIX"), "drive_c/Program Files")
+	await := func(version string) {
+		t.Helper()
+		pooltest.Eventually(t, "it ran "+version+" on its terms", func() bool {
+			status := Home(filepath.Join(programFiles, "tidepool-agent/home")).lastStatus()
+			return runs(version)(status) && status.Slots == 3 && status.Worker == 1
+		})
+	}
+	theService.Lock()
+	defer theService.Unlock()
+	v.wine("msiexec", "/qn", "/i", onDriveZ(installers[0]), "INVITATION_FILE="+onDriveZ(invitation), "TERMS=--cores 3 --busy-percent 0 --mains-only=false")
+	await("v1.0.0")
+	v.wine("msiexec", "/qn", "/i", onDriveZ(installers[1]))
+	await("v1.1.0")
+	p.publish("v1.2.0", p.secret, map[string][]byte{"windows_amd64": must(os.ReadFile(programs[2]))})
+	await("v1.2.0")
+	v.wine("msiexec", "/qn", "/x", onDriveZ(installers[1]), "LEAVE=1")
+	if worker := must(v.operator.Worker(t.Context(), 1)); worker.Why != "it has left the pool" {
+		t.Errorf("the pool says %q of it", worker.Why)
+	}
+	if left := must(filepath.Glob(filepath.Join(programFiles, "[Tt]idepool*", "*"))); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+}
+
+func onDriveZ(path string) string { return "Z:" + strings.ReplaceAll(path, "/", `\`) }

@@ -1,4 +1,4 @@
-package main
+package agentcli
 
 import (
 	"cmp"
@@ -10,11 +10,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
+	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/terms"
 )
 
-// termsFlags returns flags that write into t, and have its values as defaults.
-func termsFlags(t *terms.Terms) *pflag.FlagSet {
+// TermsFlags returns flags that write into t, and have its values as defaults.
+func TermsFlags(t *terms.Terms) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("terms", pflag.ContinueOnError)
 	flags.IntVar(&t.Cores, "cores", t.Cores, "shards to run at once; 0 is one for each core")
 	flags.TextVar(&t.Memory, "memory", t.Memory, "`size` of all running shards, such as 4GiB; 0 is half of the machine's")
@@ -28,9 +29,9 @@ func termsFlags(t *terms.Terms) *pflag.FlagSet {
 	return flags
 }
 
-// settingsFlags is [termsFlags] with what only a machine sets.
+// settingsFlags is [TermsFlags] with what only a machine sets.
 func settingsFlags(s *volunteer.Settings) *pflag.FlagSet {
-	flags := termsFlags(&s.Terms)
+	flags := TermsFlags(&s.Terms)
 	flags.BoolVar(&s.NoUpdates, "no-updates", s.NoUpdates, "never look for a newer version")
 	flags.TextVar(&s.Proxy, "proxy", s.Proxy, "`URL` of a web proxy to try before the system's, or pac+URL")
 	return flags
@@ -47,9 +48,9 @@ func applySettingsFlags(cmd *cobra.Command, settings *volunteer.Settings) (err e
 }
 
 func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
-	cmd := command("set", "Show or change the caps and hours", "tidepool agent set --cores 2 --memory 2GiB --hours 22:00-07:00",
+	cmd := cli.Command("set", "Show or change the caps and hours", "tidepool agent set --cores 2 --memory 2GiB --hours 22:00-07:00",
 		func(cmd *cobra.Command, _ []string) error {
-			return show(cmd, func(w io.Writer, s volunteer.Settings) {
+			return cli.Show(cmd, func(w io.Writer, s volunteer.Settings) {
 				fmt.Fprintf(w, "It works %v.\n", s)
 				if status, _ := home.Status(); status.OfficeTerms != "" {
 					fmt.Fprintf(w, "It also keeps its office's terms, and so works %s.\n", status.OfficeTerms)
@@ -60,8 +61,8 @@ func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
 	return cmd
 }
 
-// pauseFlag returns what reads the end of a pause, which is zero if it has none.
-func pauseFlag(cmd *cobra.Command) func() (time.Time, error) {
+// PauseFlag returns what reads the end of a pause, which is zero if it has none.
+func PauseFlag(cmd *cobra.Command) func() (time.Time, error) {
 	length := cmd.Flags().Duration("for", 0, "go on after this `time`, such as 90m or 48h")
 	return func() (time.Time, error) {
 		if !cmd.Flags().Changed("for") {
@@ -74,8 +75,8 @@ func pauseFlag(cmd *cobra.Command) func() (time.Time, error) {
 }
 
 func newAgentPauseCommand(home *volunteer.Home) *cobra.Command {
-	cmd := command("pause", "Stop working now, for a time or until resumed", "tidepool agent pause --for 2h", nil)
-	readEnd := pauseFlag(cmd)
+	cmd := cli.Command("pause", "Stop working now, for a time or until resumed", "tidepool agent pause --for 2h", nil)
+	readEnd := PauseFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		until, err := readEnd()
 		if err != nil {
@@ -83,15 +84,15 @@ func newAgentPauseCommand(home *volunteer.Home) *cobra.Command {
 		}
 		text := "The agent is paused."
 		if !until.IsZero() {
-			text = "The agent is paused until " + when(until) + "."
+			text = "The agent is paused until " + until.Format("2006-01-02 15:04") + "."
 		}
-		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, text) })(home.Pause(until))
+		return cli.Show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, text) })(home.Pause(until))
 	}
 	return cmd
 }
 
 func newAgentResumeCommand(home *volunteer.Home) *cobra.Command {
-	return command("resume", "Work again after a pause", "tidepool agent resume", func(cmd *cobra.Command, _ []string) error {
-		return show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, "The agent is resumed.") })(home.Resume())
+	return cli.Command("resume", "Work again after a pause", "tidepool agent resume", func(cmd *cobra.Command, _ []string) error {
+		return cli.Show(cmd, func(w io.Writer, _ volunteer.Settings) { fmt.Fprintln(w, "The agent is resumed.") })(home.Resume())
 	})
 }

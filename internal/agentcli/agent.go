@@ -1,4 +1,4 @@
-package main
+package agentcli
 
 import (
 	"fmt"
@@ -23,7 +23,7 @@ func newAgentCommand() *cobra.Command {
 	var word, wordFile string
 	var slots uint16
 	var toFile, detach, service bool
-	cmd := command("agent", "Run this machine's agent in the foreground, or control it",
+	cmd := cli.Command("agent", "Run this machine's agent in the foreground, or control it",
 		"tidepool agent status\ntidepool agent --dir /var/lib/tidepool-agent --invitation-file invitation", nil)
 	cmd.Long, cmd.Args = "With no command, run the agent here. With only an invitation, it always uses every core.", cobra.NoArgs
 	home := homeFlag(cmd)
@@ -95,7 +95,7 @@ func agentOptions(cmd *cobra.Command) volunteer.Options {
 
 // newSelfTestCommand is also how an installed agent tests an update, and it looks for the version between spaces.
 func newSelfTestCommand() *cobra.Command {
-	return command("self-test", "Check that this program computes correctly here", "tidepool agent self-test",
+	return cli.Command("self-test", "Check that this program computes correctly here", "tidepool agent self-test",
 		func(cmd *cobra.Command, _ []string) error {
 			if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
 				return err
@@ -106,9 +106,9 @@ func newSelfTestCommand() *cobra.Command {
 }
 
 func newAgentStatusCommand(home *volunteer.Home) *cobra.Command {
-	return command("status", "Show what the agent is doing, and what it has contributed", "tidepool agent status",
+	return cli.Command("status", "Show what the agent is doing, and what it has contributed", "tidepool agent status",
 		func(cmd *cobra.Command, _ []string) error {
-			return show(cmd, writeAgentStatus)(home.Status())
+			return cli.Show(cmd, writeAgentStatus)(home.Status())
 		})
 }
 
@@ -120,13 +120,13 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 	}
 	if s.Owner != "" {
 		fmt.Fprintf(w, "Worker       %d, of %s\n", s.Worker, s.Owner)
-		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, count(s.ConfirmedShards))
+		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, humanize.Comma(int64(s.ConfirmedShards)))
 		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
 	}
 	if s.OfficeTerms != "" {
 		fmt.Fprintf(w, "Office       by its terms, this machine works %s\n", s.OfficeTerms)
 	}
-	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", count(s.Shards), time.Duration(s.CoreSeconds)*time.Second)
+	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", humanize.Comma(int64(s.Shards)), time.Duration(s.CoreSeconds)*time.Second)
 	today := humanize.IBytes(s.Traffic.DayBytes)
 	if s.TrafficCapBytes > 0 {
 		today += " of " + humanize.IBytes(s.TrafficCapBytes)
@@ -146,7 +146,7 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 }
 
 func newAgentServiceCommand(name, short string, change func() error) *cobra.Command {
-	return command(name, short, "tidepool agent "+name,
+	return cli.Command(name, short, "tidepool agent "+name,
 		func(cmd *cobra.Command, _ []string) error {
 			if err := change(); err != nil {
 				return err

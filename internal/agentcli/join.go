@@ -1,9 +1,10 @@
-package main
+package agentcli
 
 import (
 	"errors"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
@@ -13,7 +14,7 @@ import (
 func newJoinCommand() *cobra.Command {
 	var foreground, unattended bool
 	var wordFile string
-	cmd := command("join INVITATION", "Lend this machine's spare time to a pool", "tidepool join INVITATION --cores 2 --hours 22:00-07:00", nil)
+	cmd := cli.Command("join INVITATION", "Lend this machine's spare time to a pool", "tidepool join INVITATION --cores 2 --hours 22:00-07:00", nil)
 	cmd.Long = cmd.Short + ", as a service if it can. tidepool agent set changes the terms."
 	cmd.Args = cobra.ArbitraryArgs
 	home := homeFlag(cmd)
@@ -55,7 +56,7 @@ func newJoinCommand() *cobra.Command {
 }
 
 func newLeaveCommand() *cobra.Command {
-	cmd := command("leave", "Stop the agent, tell the pool, and delete its service, key and files", "tidepool leave", nil)
+	cmd := cli.Command("leave", "Stop the agent, tell the pool, and delete its service, key and files", "tidepool leave", nil)
 	home := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := home.Uninstall(); err != nil {
@@ -69,7 +70,7 @@ func newLeaveCommand() *cobra.Command {
 			cmd.PrintErrf("The pool was not told, so a small one may wait for this machine until its operator bans it: %s\n", last.Untold)
 		}
 		return cli.Printf(cmd, last,
-			"This machine has left the pool, after %s shards. Thank you.\n", count(last.Shards))
+			"This machine has left the pool, after %s shards. Thank you.\n", humanize.Comma(int64(last.Shards)))
 	}
 	return cmd
 }
