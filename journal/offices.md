@@ -50,9 +50,15 @@ A pause reached the real agent, and showed in the list, in 0.24 s. After a chang
 - **Rate.** All connections share one bucket, beneath TLS, in turns of a 64th of a second's bytes. So at the least rate a heartbeat passes 40 transfers within a second, where a gateway may be silent for three.
 - **Days.** "Mon, Wed 9-17" may or may not include all of Monday, so it is refused.
 
-## Not done
+## The installer
 
-No real desktop has run any of this. A desktop still gets the whole program, and there is no MSI.
+A release's program for Windows has 107 MB, and the one with only the agent 44 MB. Its MSI has 17 MB. The MSI only unpacks the program and runs `join --unattended`, so there is one way to make the service.
+
+At first, uninstalling left the pool unless Windows said that it was an upgrade. Wine does not say so, and an upgrade deleted the machine's key. Now only `LEAVE=1` does that.
+
+## Not known
+
+No real desktop has run any of this.
 
 ## The losers' code
 
