@@ -10,6 +10,8 @@ Commit 9a120605 had an appraisal with two faults. Its verdict left out most of t
 
 A rival's cost is taken off, so each `cost` must be a whole cost. One who adds a buy-out to a levee may well give only the buy-out's. That is refused where it shows, which is when the larger measure costs no more than its part. The verdict between rivals is `better` and not `pays`, since both may lose money. Future years were left out.
 
+A levee's check allows the change to move by a share of its own size. Between a wall and a buy-out that saved $235k and $254k, it therefore withheld the difference, though one cost six times the other. A rival that builds no levee now shares the wall's own check and its error, and solves no flood.
+
 ## Who is worse off
 
 | A building is worse off if its loss rises | Muncie's higher levee harms |

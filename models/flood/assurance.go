@@ -139,7 +139,7 @@ func outflanking(with, without []solved, portfolio *damage.Portfolio) float64 {
 	bareRarities, bareLosses := protectedLosses(without)
 	margins := make([]float64, len(losses))
 	for i, loss := range losses {
-		margins[i] = loss - max(onLine(bareRarities, bareLosses, rarities[i]), 0)/2
+		margins[i] = loss - float64(max(onLine(bareRarities, bareLosses, rarities[i]), 0)/2)
 	}
 	for i := 1; i < len(margins); i++ {
 		if margins[i-1] < 0 && margins[i] >= 0 {

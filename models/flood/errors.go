@@ -56,7 +56,7 @@ func (r *Results) addErrors(plan *Plan) {
 		if d := s.Difference; d != nil {
 			against, found := r.Study.Scenarios[i].Against, Errors{Sampling: float64(z95 * d.StandardError)}
 			if s.Walls != nil {
-				found.Walls = s.Walls.cellError(r.Scenarios[against].AverageAnnualLoss)
+				found.Walls = s.Walls.cellError(r.Scenarios[wallPair(r.Study.Scenarios, i)[0]].AverageAnnualLoss)
 			}
 			d.Errors = own.against(&all[against], plan, found)
 		}

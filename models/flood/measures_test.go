@@ -50,3 +50,25 @@ func TestABuyOutAndNewValuesOnlyPriceTheFloodsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestALeveesRivalSharesItsCheck(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 4").Append("study.toml", `
+[economics]
+discount_rate = 0.03
+period = 50
+[[scenario]]
+name = "wall"
+levee = [{ line = [[0, 510], [1600, 510]], raise = 9 }]
+cost = 9e9
+`)
+	dir := t.TempDir()
+	solvedBy(t, load(t, site, nil), dir)
+	site.Append("study.toml", "[[scenario]]\nname = 'raised'\nagainst = 'wall'\nraise_floors = 9\ncost = 1e6\n")
+	results, solved := solvedBy(t, load(t, site, nil), dir)
+	wall, rival := results.Scenarios[1], results.Scenarios[2]
+	if len(solved) > 0 || rival.Walls != wall.Walls || rival.Appraisal.Verdict != Better || rival.Difference.Errors.Walls != wall.Difference.Errors.Walls {
+		t.Errorf("it solved %v, for the check %+v and the appraisal %+v", solved, rival.Walls, rival.Appraisal)
+	}
+}

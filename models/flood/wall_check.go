@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // A wall moves by up to a cell when it is laid on the faces. That may close a gap, or open a channel, and turn its benefit
@@ -72,13 +73,32 @@ func (p planner) startWallChecks(ctx context.Context, group *errgroup.Group, cel
 	scenarios, solver := cells.asRead.Scenarios, newWallSolver(p, cells)
 	trials, floods := slices.Repeat([]stage[wallTrial]{known(wallTrial{})}, len(scenarios)), solver.stages(ctx, comparers)
 	for i := 1; i < len(scenarios) && cells.size != nil; i++ {
-		if against := scenarios[i].Against; scenarios[i].HasLevees() || scenarios[against].HasLevees() {
-			before, after := start(group, floods[against]), start(group, floods[i])
-			c := wallChecker{wallSolver: solver, pair: [2]int{against, i}, searched: new(sync.Map)}
+		switch pair := wallPair(scenarios, i); {
+		case pair[1] != i:
+			trials[i] = trials[pair[1]]
+		case scenarios[pair[0]].HasLevees() || scenarios[i].HasLevees():
+			before, after := start(group, floods[pair[0]]), start(group, floods[i])
+			c := wallChecker{wallSolver: solver, pair: pair, searched: new(sync.Map)}
 			trials[i] = start(group, func() (wallTrial, error) { return c.run(ctx, [2]stage[wallFloods]{before, after}, sorted) })
 		}
 	}
 	return trials
+}
+
+// wallPair returns the two scenarios whose check stands for that of one's difference. Mostly they are itself and the one that it is against.
+//
+// But if a levee's rival builds none, all the doubt from how it lies on the cells is in what it saves by itself.
+// Their difference may be small beside that, and would then fail any check that goes by its own size.
+func wallPair(scenarios []study.Scenario, index int) [2]int {
+	s := &scenarios[index]
+	switch rival := &scenarios[s.Against]; {
+	case s.Without == s.Against, scenarios[s.Without].HasLevees(), s.HasLevees() == rival.HasLevees():
+	case s.HasLevees():
+		return [2]int{s.Without, index}
+	case wallPair(scenarios, s.Against)[0] == s.Without:
+		return [2]int{s.Without, s.Against}
+	}
+	return [2]int{s.Against, index}
 }
 
 // A wallChecker checks the change from the first of a pair of scenarios to the second.

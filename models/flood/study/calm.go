@@ -146,8 +146,8 @@ func (s *Study) InTheSea(scenario int) (buildings int) {
 	}
 	level := highestOf(s.Calm.Low.Sea) + site.River.Sea.Rise
 	wet := site.River.Terrain.Below(level, site.River.Sea.Cells)
-	for _, plot := range site.Plots {
-		if wet[plot.Cell] && plot.Ground < level {
+	for row, plot := range site.Plots {
+		if wet[plot.Cell] && plot.Ground < level && s.Scenarios[scenario].ValueFactor(row) > 0 {
 			buildings++
 		}
 	}

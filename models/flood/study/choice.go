@@ -118,10 +118,10 @@ func (l *loader) readIDs(name string, ids *[]string) error {
 		columns = []string{own, "id"}
 	} else if !l.inventory.Has("id") && l.inventory.Has("fd_id") {
 		columns = []string{"fd_id", "id"}
-	} else if !l.inventory.Has("id") { // a layer's own numbers say nothing of another's, unless they are the ids
+	} else if !l.inventory.Has("id") {
 		columns = []string{"id", layer.IDColumn}
 	}
-	t, err := l.folder.table(listedKey, name, columns...)
+	t, err := l.folder.layer(listedKey, name, "", columns...)
 	if err != nil {
 		text, unread := l.folder.text(listedKey, name)
 		if unread != nil || strings.ContainsAny(string(text), ",;\t|{") {
@@ -133,6 +133,9 @@ func (l *loader) readIDs(name string, ids *[]string) error {
 			}
 		}
 		return nil
+	}
+	if t.X != nil { // a GIS may number the features of a copy afresh
+		t.Hide(layer.IDColumn)
 	}
 	*ids, err = t.Texts(columns[max(slices.IndexFunc(columns, t.Has), 0)])
 	return err

@@ -78,6 +78,7 @@ func TestBadChoicesAreRefused(t *testing.T) {
 		"no row has one of the values":  "remove_where = { id = [] }",
 		`slip.txt has the id "1O3"`:     "remove_where = { listed_in = 'slip.txt' }",
 		"no header with a column id":    "remove_where = { listed_in = 'curves.csv' }",
+		"zones.geojson: no column id":   "remove_where = { listed_in = 'zones.geojson' }",
 		"it would remove every":         "remove_where = {}",
 		"remove_where chooses no":       "remove_where = { within = 'zones.geojson', occtype = 'SHOP' }",
 		"no building stands in it":      "raise_floors = 1\nraise_where = { within = [[0, 0], [1, 0], [1, 1]] }",
