@@ -56,9 +56,10 @@ if CONTROL:
     go_on_from_copies()
 if not CONTROL and not until(20, lambda: analyst.call("status", sealed).get("state") == "sealed"):
     print("with c3 on its earlier copy:", analyst.call("status", sealed).get("error"), flush=True)
-    stop(*THREE)
-    shutil.rmtree(data("c3"))
-    start_apart(*THREE)
+    stop(*THREE, "g1")
+    for folder in data("c3"), data("g1"), etc("g1"):  # the gateway's notes would repeat the revocation
+        shutil.rmtree(folder)
+    start_apart(*THREE, "g1")
     host = "--config", etc("c1"), "--data", data("c1")
     if "restore the pool" in operator.call("recover", *host, "--lost", "c3").get("error", ""):
         stop(*THREE)
