@@ -38,11 +38,22 @@ Each gap's figure is its flow ÷ the most that Bernoulli allows.
 
 | Case | With the search | Now |
 |---|---|---|
-| The six kinds of gap that passed too much | 1.13 to 2.73 | 0.98 to 1.05 |
-| Four more: a plain one, a bridge over a channel of 20 m, and two more drowned ones | | 1.00 to 1.02 |
+| The six kinds of gap that passed too much | 1.13 to 2.73 | 0.98 to 1.10, over these and four more |
 | Muncie's levels against HEC-RAS at three flows, RMSE in feet | 0.52, 0.78, 1.04 | 0.52, 0.74, 0.99 |
 
-The roughness was not fitted again. The oracle has the same rule, written plainly, and no longer takes anything from the search. In a profile of two floods at Muncie, the rule takes about 7% of the time. It also takes 12 bytes for each cell.
+The roughness was not fitted again. The oracle has the same rule, written plainly, and no longer takes anything from the search. The two now agree less closely at Muncie, within 7 mm where they were within 1.6, since the oracle carries the speed at every step.
+
+In a profile of two floods at Muncie, with one cell carried at each survey, the rule took about 7% of the time. The second cell should add 5%. It takes 12 bytes for each cell.
+
+These are the demo's five floods on halved cells, which are its longest shards. The steps are exact. The times are of one run each, under Node's WebAssembly on a crowded machine.
+
+| Solver | Steps | Most in one flood | CPU-seconds |
+|---|---|---|---|
+| Before the search, and before a skip could be undone | 425,000 | 156,000 | 45 |
+| With both | 486,000 | 186,000 | 52 |
+| With this limit, and the stricter skip | 390,000 | 147,000 | 50 |
+
+Undoing skips added the same 14% of steps [by itself](flood-waits.md#the-slow-shards). That is too little to explain why the demo went from 40 s to 63.
 
 ## What is left
 

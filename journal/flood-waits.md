@@ -65,6 +65,22 @@ On 32 cores the demo takes 40 s, against 99 s for release 0.7.0 by turns. That i
 
 With the skip, that Muncie took 50 s and 240 CPU-seconds on five cores, where it had taken 133 and 367. On a new pool of four agents, which runs each shard three times, it took 275 and 266 s. That is bound by the agents' CPU time. The machine's load was 50 to 80 on 32 cores, and the servers shared those five.
 
+### Floods that are cut while they fill
+
+A skip lifts only the pools that rise steadily, and the clock goes by all the water that it adds. So other water falls behind. The table has 47 made-up floods that are still filling at 96 hours, on their own cells and on sub-grids. Each is compared with the same flood with no skip, and with its stated error, which is what 12 more hours add, plus 2 mm.
+
+| Rule | Share of the steps | Median, mm | Worst, mm | Worst ÷ the stated error |
+|---|---|---|---|---|
+| As it was | 0.29 | 1.9 | 21 | 1.33 |
+| The clock may also run ahead | 0.29 | 1.7 | 23 | 0.89 |
+| Lifted pools must hold 98% of the new water, and not 90% | 0.29 | 1.5 | 27 | 1.16 |
+| Their rise may change by 5%, and not 25% | 0.30 | 2.2 | 122 | 10.1 |
+| **All three** | 0.32 | 0.7 | 22 | 0.67 |
+
+Taking no pool to be slowing was as exact, but a polder that meets its river then took over half of the steps. Solving a cut flood again with no skip would be exact, but those are a study's longest shards.
+
+This is no proof. `-cut-floods 240` gives `TestASkipMovesACutFloodByLessThanItsStatedError` 480 floods, of which about a third are cut. Three have a cell outside the stated error, and those differ by 4, 9 and 18 mm.
+
 ## The forecast
 
 One count of a study's floods, each weighed by its cells, serves `estimate` and the time left. `estimate` said 281 s for the first of those two runs. For the second it said 462 s, having timed its floods at a worse moment.
