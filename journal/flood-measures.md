@@ -24,7 +24,7 @@ The 1% is there because two terrains have their floods solved at different sizes
 
 ## The chance that a levee holds
 
-The first version compared the water beside a levee with its crest. It gave Muncie's higher levee an assurance of 99% for the 200-year flood, which costs $33M with the levee and $35M without. The water comes by another way. New levees now also fail once their buildings lose half of what they would without them, and that figure is 30%.
+The first version compared the water beside a levee with its crest. It gave Muncie's higher levee an assurance of 99% for the 200-year flood, which costs $33M with the levee and $35M without. The water comes by another way. New levees now also fail once their buildings lose half of what they would without them, and that figure is 30%. A separate bootstrap of 8,000 records, with the levee giving way at 115 years, is within 0.015 of its assurances at every period.
 
 The levels are read from the kept floods while the buildings' are. The seven maps would have needed no plumbing, but they lie a factor of two apart in period, and the level bends just where a levee is topped. Fast mode's 80 floods are closest there. Full mode has only its 15 reference floods, in which all peaks are equally rare.
 
