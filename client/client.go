@@ -63,12 +63,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	gatewayPin, coordinatorPin := pki.Follow(pki.Pin(config.CAPin), config.movePin), pki.Follow(pki.Pin(config.CoordinatorPin), config.movePin)
-	transport := pki.NewTransport(pki.ComingBack(gatewayPin.GatewayTLS()), nil)
+	tag := pki.TagOf(config.Token)
+	transport := pki.NewTransport(pki.ComingBack(gatewayPin.GatewayTLS(), tag), nil)
 	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin}
 	transport.DialContext = c.distance.measuring(transport.DialContext)
 	if config.CoordinatorPin != "" {
 		transport.DisableKeepAlives = true // each of its connections becomes a tunnel, or is refused
-		transport = pki.NewTunnelTransport(transport, coordinatorPin)
+		transport = pki.NewTunnelTransport(transport, coordinatorPin, tag)
 	}
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleTimeout, keptConnections
 	transport.DialTLSContext = race.InTurn(openingAtOnce, transport.DialTLSContext)

@@ -24,7 +24,7 @@ func (u user) begin(method, path string, body io.Reader, headers ...string) repl
 	for header := range slices.Chunk(headers, 2) {
 		request.Header.Set(header[0], header[1])
 	}
-	transport := pki.NewTunnelTransport(pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil), pki.Follow(pki.Pin(config.CAPin), nil))
+	transport := pki.NewTunnelTransport(pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil), pki.Follow(pki.Pin(config.CAPin), nil), pki.TagOf(config.Token))
 	if transport.ExpectContinueTimeout = 1 << 40; body != nil {
 		request.Header.Set("Expect", "100-continue")
 	}

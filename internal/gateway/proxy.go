@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -68,7 +69,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	stopOpening := g.opening.begin(r.RemoteAddr)
+	stopOpening := g.opening.begin(r.RemoteAddr, cmp.Or(r.Header.Get(pki.TagHeader), pki.TagOf(r.Header.Get("Authorization"))))
 	if stopOpening == nil {
 		g.refuseCrowd(e, true)
 		return

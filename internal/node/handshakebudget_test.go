@@ -12,30 +12,46 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-func TestAFloodOfHandshakesGetsOnlyItsShareAndShutsNoOtherMachineOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const each, lasts = time.Millisecond, 20 * time.Second
-		b, flood, other := newHandshakeBudget(1), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}
-		for b.debtOf(flood) == b.debtOf(other) {
-			other.IP[15]++
-		}
-		var taken time.Duration
-		for i := range lasts / each {
-			if b.allows(flood) {
-				b.charge(flood, each)
-				taken += each
+func TestAFloodOfHandshakesGetsOnlyItsShareAndShutsNoOtherCallerOut(t *testing.T) {
+	flood := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}
+	for name, c := range map[string]struct {
+		other     net.Addr
+		floodTags time.Duration
+	}{
+		"another machine":                      {&net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}, 1},
+		"another analyst at the same address":  {flood, 1},
+		"another machine, beside made-up tags": {&net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}, 1 << 20},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const each, lasts = time.Millisecond, 20 * time.Second
+			b := newHandshakeBudget(1)
+			for sharesABucket(b, flood, c.other) {
+				b = newHandshakeBudget(1)
 			}
-			if time.Sleep(each); i%500 == 0 {
-				if !b.allows(other) {
-					t.Fatalf("another machine is refused after %v", i*each)
+			var taken time.Duration
+			for i := range lasts / each {
+				if tag := (i % c.floodTags).String(); b.allows(flood, tag) {
+					b.charge(flood, tag, each)
+					taken += each
 				}
-				b.charge(other, each)
+				if time.Sleep(each); i%500 == 0 {
+					if !b.allows(c.other, "other") {
+						t.Fatalf("%s is refused after %v", name, i*each)
+					}
+					b.charge(c.other, "other", each)
+				}
 			}
-		}
-		if share := lasts / handshakeShare; taken < share-handshakeBurst || taken > share+2*handshakeBurst {
-			t.Errorf("the flood has taken %v of %v", taken, lasts)
-		}
-	})
+			if share := lasts / handshakeShare; taken < share-handshakeBurst || taken > share+2*handshakeBurst {
+				t.Errorf("beside %s, the flood has taken %v of %v", name, taken, lasts)
+			}
+		})
+	}
+}
+
+func sharesABucket(b *handshakeBudget, flood, other net.Addr) bool {
+	floodsMachine, floodsAnalyst := b.debtsOf(flood, "0s")
+	machine, analyst := b.debtsOf(other, "other")
+	return analyst == floodsAnalyst || other != flood && machine == floodsMachine
 }
 
 func TestACrowdedGatewayTurnsAwayOnlyThoseWhoComeBackAndOnlyWhileItHasALeader(t *testing.T) {
@@ -62,7 +78,7 @@ func TestACrowdedGatewayTurnsAwayOnlyThoseWhoComeBackAndOnlyWhileItHasALeader(t 
 		led.Store(c.led)
 		config := pki.ClientTLS(authority.Pin())
 		if c.comesBack {
-			config = pki.ComingBack(config)
+			config = pki.ComingBack(config, "ab")
 		}
 		conn, err := tls.Dial("tcp", listener.Addr().String(), config)
 		if err == nil {

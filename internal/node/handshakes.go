@@ -33,8 +33,8 @@ type handshakeQueue struct {
 func listenTLS(inner net.Listener, config *tls.Config, budget *handshakeBudget, isLed func() bool) net.Listener {
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		conn, comesBack := hello.Conn.(*queuedConn), pki.ComesBack(hello)
-		turnAway := func() bool { return comesBack && !budget.allows(conn.RemoteAddr()) && isLed() }
+		conn, comesBack, tag := hello.Conn.(*queuedConn), pki.ComesBack(hello), pki.TagIn(hello)
+		turnAway := func() bool { return comesBack && !budget.allows(conn.RemoteAddr(), tag) && isLed() }
 		if !turnAway() {
 			if err := conn.awaitTurn(); err != nil {
 				return nil, err
@@ -45,7 +45,7 @@ func listenTLS(inner net.Listener, config *tls.Config, budget *handshakeBudget, 
 			return nil, errCrowded
 		} else if comesBack {
 			began := time.Now()
-			conn.charge.Store(new(func() { budget.charge(conn.RemoteAddr(), time.Since(began)) }))
+			conn.charge.Store(new(func() { budget.charge(conn.RemoteAddr(), tag, time.Since(began)) }))
 		}
 		if config.GetConfigForClient == nil {
 			return nil, nil //nolint:nilnil // which keeps config

@@ -25,12 +25,12 @@ const maxRefusalBytes = 1 << 10
 
 // NewTunnelTransport returns a transport whose requests reach a coordinator
 // of the pool with a pin, through the gateway that their URL names.
-func NewTunnelTransport(toGateways http.RoundTripper, pin *Follower) *http.Transport {
+func NewTunnelTransport(toGateways http.RoundTripper, pin *Follower, tag string) *http.Transport {
 	return &http.Transport{DialTLSContext: func(_ context.Context, _, gateway string) (net.Conn, error) {
 		// The request's own context would have it take the gateway's connection for the coordinator's.
 		ctx, cancel := context.WithTimeout(context.Background(), dialPatience)
 		defer cancel()
-		stream, err := openTunnel(ctx, toGateways, gateway)
+		stream, err := openTunnel(ctx, toGateways, gateway, tag)
 		if err != nil {
 			return nil, err
 		}
@@ -43,12 +43,12 @@ func NewTunnelTransport(toGateways http.RoundTripper, pin *Follower) *http.Trans
 	}}
 }
 
-func openTunnel(ctx context.Context, toGateways http.RoundTripper, gateway string) (io.ReadWriteCloser, error) {
+func openTunnel(ctx context.Context, toGateways http.RoundTripper, gateway, tag string) (io.ReadWriteCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+TunnelPath, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {TunnelProtocol}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {TunnelProtocol}, TagHeader: {tag}}
 	response, err := toGateways.RoundTrip(request)
 	if err != nil {
 		return nil, err
