@@ -56,7 +56,8 @@ The first guess was that a burst of submissions fails at the leader. It failed b
 - **In the gateway's connections to the leader.** It opens four at a time, and the queue for that had no bound. It now refuses beyond 128, or 256 for an address that has few.
 - **In the client.** It opens eight connections at a time, and a call that waited for its turn took the pool for unavailable. With only the first two mended, 3,227 of 4,000 submissions from ten programs were still refused. Silence now counts as a busy pool while the client's other calls are answered, and three times after the pool has said that it is busy, unless it has since said that it has no leader. The cost is that a gateway which freezes in the middle of a crowd is given up later than in five seconds.
 
-A gateway cannot see into a tunnel, so it is fair between addresses, and not between analysts. Behind a reverse proxy, a flood delays everybody.
+A gateway cannot see into a tunnel, so at first it was fair only between addresses. A client now shows a tag, which is one byte of a hash of its token. Both limits keep one reserve for tags that have had little, and a second for such addresses.
+A flood that makes its tags up can use only the first. One analyst in 256 shares the flood's tag. This has only its tests: the burst of commands was not run again.
 
 ## Chores
 
@@ -120,3 +121,30 @@ Heartbeats were most of the packets: one a second to each agent, against a vote 
 
 And an agent that could not connect tried all 32 gateways with no wait between, so that each was always in a handshake. From its third time-out without a steady connection it now rests, for 4 to 8 s at first and at last for one to two minutes.
 That cuts a stranded fleet's attempts about sevenfold, by our arithmetic. A refusal does not count, so a fleet is back as soon as ever after a restart. After a long cut of the network it can take two minutes. Neither change has been run on a full network.
+
+## Three times the fleet
+
+These are single runs of `tidelab bench overload --of work --agents 2000 --faster 2 --for 20s --server-cores 2`, on a machine whose other cores were busy. They differ by more than most changes do.
+
+| | Votes a second, calm and under the load | Accepted under the load ÷ calm | Median acknowledgement under the load |
+|---|---|---|---|
+| As it is | 9,600 and 6,700 | 0.70 | 3.9 s |
+| The same again | 10,400 and 6,800 | 0.47 | 4.6 s |
+| A budget that is fixed at 8,500 by hand | 8,700 and 8,200 | 0.82 | 0.6 s |
+| A ceiling from the rate while overloaded, rising e-fold in 10 s | 9,900 and 7,800 | 0.63 | 1.4 s |
+| A ceiling from the rate while behind, rising e-fold in 20 s | 9,200 and 6,000 | 0.51 | 0.8 s |
+
+We found three causes, and mended none.
+
+- **The budget is too large.** It takes the lock's idle time to be worth 60,000 votes a second, so a burst follows each opening of the gate. The gateways then held up to 42 MB of answers. That raised the leader's heap to the size at which it is moved into huge pages, which took 17% of its time. The last three rows also paced that.
+  Both ceilings shortened the queue, but neither raised the rate, and the first left a simulated surge 89 to 96% busy, against 95 to 98%. So neither was landed.
+- **Newcomers need more votes.** With the fixed budget, a shard took 2.0 votes when calm, and 2.3 under the load.
+- **The load ends in silence.** Two thirds of the fleet vanish without closing their sockets, and are drawn as confirmers until their heartbeats run out, 30 s later. The votes come back within five seconds, but their blocks stay open, so the rate was back in time in only one run. To doubt an overdue agent sooner did not help.
+
+## Twenty minutes of waiters
+
+A coordinator's memory had risen from 587 to 734 MiB in such a run. We took heap profiles during `tidelab bench overload --of waiters --agents 300 --for 20m`.
+Nothing that waiters hold grew: the leader kept about 1,250 descriptors and 4,800 goroutines, and a gateway 120 MiB of heap. The leader's memory went from 591 to 613 MiB, with one peak of 708.
+
+A follower, which has no waiters, grew more: from 501 to 611 MiB. Its live heap rose by 35 MiB, of which 25 were the votes of the one running job, at about 60 bytes each, and most of the rest that job's list of batches. Its descriptors rose from 86 to 160, for files of the store, which keeps at most 1,000 open.
+So memory is not flat while one job keeps growing, with or without an overload. We did not account for the follower's growth beyond its live heap.

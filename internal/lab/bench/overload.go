@@ -126,6 +126,9 @@ func (v *overload) watch(ctx context.Context) error {
 	v.noteRates(counts())
 
 	stopped, err := insist(ctx, func() (client.Job, error) {
+		if job, err := v.analysts[0].Status(ctx, v.submitted.ID); err != nil || job.StoppedAs != "" { // by a try whose answer was lost
+			return client.Job{ID: job.StoppedAs}, err
+		}
 		return v.analysts[0].Stop(ctx, v.submitted.ID, client.Stop{Shards: v.accepted.Load()})
 	})
 	if err != nil {
