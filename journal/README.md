@@ -94,6 +94,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [the-past-in-the-store](the-past-in-the-store.md) | How can ended jobs and departed workers leave memory, when a catch must still reach them? |
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
 | | [the-pools-date](the-pools-date.md) | Whose clock dates a seal? |
+| | [watching-a-pool](watching-a-pool.md) | How do charts outlive a leader, and what may a scrape or an open page cost it? |
 | | [where-the-time-goes](where-the-time-goes.md) | What does the main job wait for? |
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
 | | [second-opinions](second-opinions.md) | How is a leader with faulty memory kept from answering wrongly? |

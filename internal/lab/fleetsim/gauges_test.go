@@ -25,9 +25,13 @@ func TestTheGaugesOfALargeFleetComeFromASample(t *testing.T) {
 	for id := range s.Ledger().WorkerCount() {
 		d.AddToFleet(&exact, ledger.WorkerID(id+1))
 	}
-	walked, began := time.Since(began), time.Now()
-	g := d.Gauges()
-	t.Logf("a walk of %d agents took %v, and the gauges %v", exact.Agents, walked, time.Since(began))
+	t.Logf("a walk of %d agents took %v", exact.Agents, time.Since(began))
+	var g dispatch.Gauges
+	for range 5 {
+		began = time.Now()
+		g = d.Gauges()
+		t.Log("the gauges took", time.Since(began))
+	}
 	if g.Agents != exact.Agents || g.Sample.Agents != 1024 || exact.BusySlots == 0 {
 		t.Fatalf("it looked at %d of %d agents, and the fleet is %+v", g.Sample.Agents, g.Agents, exact)
 	}

@@ -29,7 +29,7 @@ func (d *Dispatcher) Gauges() Gauges {
 	sample := min(len(machines), censusSample)
 	g := Gauges{
 		Agents: len(machines), Sample: NewFleet(), Scale: float64(len(machines)) / float64(max(sample, 1)), Analysts: map[string]AnalystsPart{},
-		OwedChecks: len(d.checking.turns.all), CheckSeconds: max(d.checking.turns.backlog, 0), Releases: d.releases, Overloaded: d.Load().ShortOfVotes,
+		OwedChecks: len(d.checking.turns.all), CheckSeconds: max(d.checking.turns.backlog, 0), Releases: d.releases, Overloaded: d.pace.isShortOfVotes(),
 	}
 	slots := map[*analyst]int{}
 	for i := range sample {

@@ -23,6 +23,8 @@ func (d *Dispatcher) Load() Load {
 		HasWorkLeft: d.total.behind > 0 || d.anyHasFreshWork(),
 		Slots:       census.slots, BusyShare: 1 - census.idleShare,
 		LeaderShare:  min((p.onChecks+p.onAllElse)/max(p.elapsed, latency), 1),
-		ShortOfVotes: p.overloaded || p.doublings > mostDoublings/4.0,
+		ShortOfVotes: p.isShortOfVotes(),
 	}
 }
+
+func (p *pace) isShortOfVotes() bool { return p.overloaded || p.doublings > mostDoublings/4.0 }
