@@ -194,3 +194,21 @@ func TestNoJobLosesItsPlaceWhateverBefallsTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestYoungSweepsDoNotSwampTheLeaderWithSingleShards(t *testing.T) {
+	t.Parallel()
+	const variants = 150
+	config := steadyConfig(150, 1)
+	config.Tuning.VotesPerSecond, config.Delays.Vote = 300, 3*time.Millisecond
+	s := New(config)
+	sweeps := slices.Concat(s.sweepOf(variants, 500), s.sweepOf(variants, 500))
+	s.Run(20 * time.Second)
+	if each := s.usage().all / float64(s.leader.votes); each < 2.5 {
+		t.Errorf("a vote had %.1f shards", each)
+	}
+	s.Run(30 * time.Second)
+	least := slices.MinFunc(sweeps, func(a, b *Job) int { return cmp.Compare(a.Accepted, b.Accepted) }).Accepted
+	if mean := s.usage().allAccepted / float64(len(sweeps)); float64(least) < mean/ledger.LeastKept {
+		t.Errorf("the slowest variant has %d shards, and the mean is %.0f, so a stop would be refused", least, mean)
+	}
+}

@@ -24,7 +24,7 @@ const (
 	// On a full fleet, blocks grow to the width of a machine once votes take sparedShare of their budget. They
 	// grow on, to mostWidths times that, once they take as much of the leader's time.
 	sparedShare, mostWidths = 1.0 / 8, 4
-	// A variant's block has one part in blocksPerLead of the shards that it has had, or more while the leader is short.
+	// A variant's block has one part in blocksPerLead of the shards that it has had, or more while the leader is busy.
 	blocksPerLead = 4
 	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
 	smallAgent = 0.5
@@ -42,7 +42,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 		shards = max(shards, d.harmlessSize(a, w, cost))
 	}
 	if w.job.Order().Abreast { // a stop goes by the slowest variant, so none may have much of its work in one block
-		shards = min(shards, float64(w.contract.Shards-w.uncut.shards)*d.pace.growth()/blocksPerLead)
+		shards = min(shards, d.abreastSize(w.contract.Shards-w.uncut.shards))
 	}
 	if w.valuesGrow() && w.job.ValueBytes() > 0 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
@@ -117,12 +117,21 @@ func (d *Dispatcher) sparingSize(w *work, cost float64) float64 {
 	if cost == 0 && w.costs.hint == 0 {
 		return shards
 	}
-	// Small jobs wait for a busy leader at every step, long before it is short of time. So blocks grow with the time that it works.
-	grown := shards * min(max(d.pace.growth(), d.pace.onAllElse/max(d.pace.elapsed, latency)/sparedShare), mostWidths)
+	grown := shards * d.strain()
 	if w.job.Order().Abreast { // a sweep cannot be stopped until every variant has had a block, and is only as even as those are small
-		return max(shards, min(grown, float64(w.rank.lead)/blocksPerLead))
+		return max(shards, min(grown, d.abreastSize(w.rank.lead)))
 	}
 	return grown
+}
+
+// strain goes from 1 to mostWidths with the time that the leader works. Small jobs wait for it at every step, long before it is short of time.
+func (d *Dispatcher) strain() float64 {
+	return min(max(d.pace.growth(), d.pace.onAllElse/max(d.pace.elapsed, latency)/sparedShare), mostWidths)
+}
+
+// abreastSize bounds the block of a variant that has had so many shards. Ten new sweeps would swamp the leader with single ones.
+func (d *Dispatcher) abreastSize(had uint64) float64 {
+	return max(float64(had)/blocksPerLead, 1) * d.strain()
 }
 
 // costHasSettled reports whether the job's cost can be believed, though many of its scouts are out. On a busy fleet those wait
