@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -70,5 +71,36 @@ func TestTrueOverflowFailsAScreeningJob(t *testing.T) {
 	r.work(math.MaxFloat64/150, 1, 2, 3)
 	if j := r.job(); j.State() != schema.State_STATE_FAILED || j.Failure().Shard != nil {
 		t.Fatalf("the job is %v", j.Snapshot())
+	}
+}
+
+func TestAJobThatFitsItsSlotsIsTriedOnlyOnceItDragsOn(t *testing.T) {
+	const shards = 4
+	r, sessions := newRig(t, shards, 1), []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	r.join(sessions...)
+	workFor := func(seconds int) {
+		for range seconds {
+			leases := map[uint64][]*wire.Lease{}
+			for _, session := range sessions {
+				leases[session] = r.inbox(session).Leases
+			}
+			for range time.Second / TickInterval {
+				r.tick()
+			}
+			for _, session := range sessions {
+				for _, lease := range leases[session] {
+					if answer := r.answer(lease, math.MaxFloat64); lease.Block.Start < shards-1 { // the last never ends
+						answer.RunSeconds = 1
+						r.reply(session, answer)
+					}
+				}
+			}
+		}
+	}
+	if workFor(briefShardTimes / 2); !r.job().Running() || r.job().FoldedPages() < 2 {
+		t.Fatalf("the job is %v, with %d pages", r.job().State(), r.job().FoldedPages())
+	}
+	if workFor(briefShardTimes); r.job().State() != schema.State_STATE_FAILED {
+		t.Fatalf("the job is still %v", r.job().State())
 	}
 }

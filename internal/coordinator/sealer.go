@@ -20,6 +20,8 @@ const (
 	// While votes are missing, a job's pages are folded every foldInterval, and tried together at most every trialInterval.
 	foldInterval  = 50 * time.Millisecond
 	trialInterval = 500 * time.Millisecond
+	// A job that fits into its slots has no trial in its first briefShardTimes. Its runs have all begun, so to fail early would spare next to none.
+	briefShardTimes = 16
 	// orphanedFor outlasts the time between two tries to read a lost value.
 	orphanedFor  = 30 * time.Second
 	lostPerEntry = 10_000
@@ -44,8 +46,8 @@ type sealing struct {
 type sealer struct {
 	job *ledger.Job
 	// underWay counts the step's chores and proposals.
-	underWay                     int
-	nextFold, nextTrial, retryAt time.Duration
+	underWay                            int
+	began, nextFold, nextTrial, retryAt time.Duration
 	// isPressing says that each tick looks at it, as it does at least until watchUntil.
 	isPressing bool
 	watchUntil time.Duration
@@ -92,7 +94,7 @@ type overflow struct {
 func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 	switch s, wanted := r.sealerOf[j.ID()], begun && j.Running(); {
 	case wanted && s == nil:
-		s = &sealer{job: j}
+		s = &sealer{job: j, began: r.config.Uptime()}
 		r.enterRoom(s)
 		r.sealers, r.sealerOf[j.ID()] = append(r.sealers, s), s
 	case !wanted && s != nil:
@@ -136,7 +138,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
 	case complete:
 		return []*Chore{r.finishingChore(s, version)}
-	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes:
+	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes && !r.endsSoon(s, now):
 		return r.trialChores(s, now)
 	case j.Bulky() || s.Pressure >= room.Scarce:
 		return r.mergingChores(s)
@@ -256,6 +258,11 @@ func (r *sealing) inherits(j *ledger.Job, piece ledger.Piece) bool {
 
 func (s *sealer) mayTry(now time.Duration) bool {
 	return now >= s.nextTrial && s.overflow == nil && s.job.Unsettled() > 0 && s.job.FoldedPages() > keeper.TrialAfter(s.job.Contract(), s.triedPages)
+}
+
+func (r *sealing) endsSoon(s *sealer, now time.Duration) bool {
+	j := s.job
+	return (now-s.began).Seconds() < briefShardTimes*j.ShardSeconds() && j.Contract().Shards <= uint64(r.dispatcher.Slots(j.ID())) && !j.Order().Abreast
 }
 
 // trialChores add up the job's first pages as they grow in number. So a job that must overflow ends early.

@@ -178,6 +178,9 @@ func (book *voteBook) noteVote(p *page, v vote) {
 
 // isUnderItsVoters reports whether a catch still finds a page by their lists.
 func (book *jobBook) isUnderItsVoters(r pageRef) bool {
+	if j := book.jobsBySerial[r.serial()]; j != nil && j.Open() { // which spares a search through thousands of variants
+		return true
+	}
 	j := book.rememberedJob(r.serial())
 	return j != nil && !book.evictable(j)
 }
