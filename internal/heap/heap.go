@@ -12,7 +12,7 @@ const (
 	// smallestHeap is what the runtime takes any smaller heap to be.
 	smallestHeap = 4 << 20
 	// A collection takes time in proportion to the part of the live heap that has pointers, so garbage may come to garbagePerScanned times that.
-	garbagePerScanned = 2
+	garbagePerScanned = 4
 )
 
 // An Allowance bounds the garbage that gathers between collections. A percentage alone collects a small,

@@ -20,12 +20,12 @@ func TestAllowanceFollowsTheHeap(t *testing.T) {
 
 func TestAMiddlingHeapMayGrowMost(t *testing.T) {
 	a := Allowance{LeastBytes: 256 << 20, MostBytes: 1 << 30, LeastPercent: 40}
-	for liveMiB, want := range map[uint64]int{64: 400, 256: 200, 512: 200, 1024: 100, 4096: 40} {
+	for liveMiB, want := range map[uint64]int{32: 800, 64: 400, 256: 400, 512: 200, 1024: 100, 4096: 40} {
 		if got := a.percentOf(liveMiB<<20, liveMiB<<20); got != want {
 			t.Errorf("%d MiB may grow by %d%%, not %d%%", liveMiB, got, want)
 		}
 	}
-	if got := a.percentOf(512<<20, 64<<20); got != 50 {
+	if got := a.percentOf(512<<20, 32<<20); got != 50 {
 		t.Errorf("a heap with few pointers may grow by %d%%", got)
 	}
 }
