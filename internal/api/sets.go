@@ -185,7 +185,7 @@ func maySee(analyst string, set *ledger.Set) bool {
 }
 
 func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
-	request := &schema.StopSet{Set: id, Seed: coordinator.NewID(), Shards: stop.Shards}
+	request := &schema.StopSet{Set: id, Seed: coordinator.NewID()}
 	var release func()
 	err := s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
 		set := l.Set(id)
@@ -197,8 +197,8 @@ func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
 				request.Jobs = append(request.Jobs, &schema.Stop{Job: j.ID(), Searched: d.SearchedThrough(j.ID()), Slots: uint32(d.Slots(j.ID()))})
 			}
 		}
-		cuts, err := l.PlanStop(set, stop.Shards)
-		if err = cmp.Or(err, l.CheckCuts(set, cuts, stop.Shards > 0)); err != nil {
+		cuts, shards, err := l.ChooseStop(set, stop.Shards)
+		if request.Shards = shards; err != nil {
 			return err
 		}
 		var reruns room.Request

@@ -91,6 +91,30 @@ func TestASweepIsNotCutToAlmostNothingUnasked(t *testing.T) {
 	r.does(r.ledger.CheckCuts(s, cuts, true))
 }
 
+func TestAYoungSweepIsCutToWhatAllItsVariantsHaveBegun(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2})
+	r.compute(r.add("1", "a", 100), 40, "right")
+	slow, s := r.add("2", "b", 100), r.ledger.Set(r.set)
+	for _, stage := range []struct {
+		begun, named uint64
+		refusal      string
+	}{{0, 0, "has not finished any shard"}, {3, 0, "has not finished any shard"}, {30, 30, ""}} {
+		r.compute(slow, stage.begun, "right", "ann")
+		if _, named, err := r.ledger.ChooseStop(s, 0); stage.refusal != "" {
+			r.refuses(err, stage.refusal)
+		} else if err != nil || named != stage.named {
+			t.Fatalf("with %d shards begun, the stop names %d: %v", stage.begun, named, err)
+		}
+	}
+	r.compute(slow, 20, "right")
+	if cuts, named, err := r.ledger.ChooseStop(s, 0); err != nil || named != 0 || cuts[0].Shards != 20 {
+		t.Fatalf("with 20 shards done, the stop names %d: %v", named, err)
+	}
+	r.does(r.stopAll(30))
+	r.stands("1 running 30/30, 2 running 20/30")
+}
+
 func TestStoppingASweepCutsAVariantThatFailedAtALaterShard(t *testing.T) {
 	r := newSetRig(t)
 	r.open(&schema.Set{Kind: sweep, Places: 2})

@@ -82,6 +82,46 @@ func (book *jobBook) CheckCuts(s *Set, cuts []Cut, namesShards bool) error {
 	return nil
 }
 
+// ChooseStop is [jobBook.PlanStop] and [jobBook.CheckCuts] for the leader. It also returns the shards that the command must name.
+//
+// In a young sweep, the slowest of thousands of variants has next to nothing accepted, though as much under way as any other.
+// Sooner than refuse, the stop then goes by the shards that have a first vote.
+func (book *jobBook) ChooseStop(s *Set, shards uint64) (cuts []Cut, named uint64, err error) {
+	plan := func(length uint64) ([]Cut, error) {
+		cuts, err := book.PlanStop(s, length)
+		return cuts, cmp.Or(err, book.CheckCuts(s, cuts, shards > 0))
+	}
+	if cuts, err = plan(shards); err == nil || shards > 0 || s.record.Kind != schema.SetKind_SET_KIND_SWEEP {
+		return cuts, shards, err
+	}
+	var begun []uint64
+	for _, j := range s.Current() {
+		if j.Unfinished() {
+			begun = append(begun, j.begunShards())
+		}
+	}
+	if len(begun) > 0 && slices.Min(begun) > 0 {
+		if cuts, again := plan(slices.Min(begun)); again == nil {
+			return cuts, slices.Min(begun), nil
+		}
+	}
+	return nil, 0, err
+}
+
+// begunShards counts those that have a vote.
+func (j *Job) begunShards() (shards uint64) {
+	for _, p := range j.pages {
+		if p.settled == p.span.Size() {
+			shards += p.settled
+			continue
+		}
+		for _, b := range p.blocks() {
+			shards += spanOf(b).Size()
+		}
+	}
+	return max(shards, j.Screened())
+}
+
 // ends returns the jobs that the cut cancels.
 func (cut Cut) ends() []*Job {
 	if cut.Stopped == nil {
