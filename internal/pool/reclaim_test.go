@@ -132,6 +132,33 @@ func TestLongShardsThatAreOnTimeAreLeftToEnd(t *testing.T) {
 	}
 }
 
+func TestShardsThatAreMerelyLateAreLeftToEnd(t *testing.T) {
+	const agents, slots, usual = 10, 2, 3 * time.Minute
+	c := newCrowd(t, agents, slots)
+	c.start("ana", 1000, usual)
+	c.work(3*usual + time.Minute)
+	c.start("bo", 100_000, 5*time.Second)
+	var slowed []dispatch.Lease
+	workers := c.ledger.Workers()[:agents*4/5]
+	for _, w := range workers {
+		for _, lease := range c.running(w) {
+			slowed, c.started[string(lease.Ticket)] = append(slowed, lease), c.now+3*usual
+		}
+	}
+	c.work(3*usual + usual/2)
+	left := 0
+	for _, w := range workers {
+		for _, lease := range c.running(w) {
+			if slices.ContainsFunc(slowed, func(l dispatch.Lease) bool { return string(l.Ticket) == string(lease.Ticket) }) {
+				left++
+			}
+		}
+	}
+	if left < len(slowed)/2 { // copies on the other agents overtake a few
+		t.Errorf("only %d of %d runs go on", left, len(slowed))
+	}
+}
+
 // Whoever was drawn in its place would shed the lease at once, so those draws would never end.
 func TestASlotIsTakenFromAnAgentThatHasYetToShedAPausedJob(t *testing.T) {
 	const agents = 2500

@@ -125,7 +125,7 @@ func (d *Dispatcher) take(l *lease) {
 	l.moveTo(uncounted, len(a.uncounted))
 	l.startedAt, l.late, a.leasedAt = d.now, l.reclaimed, d.now
 	delete(l.task.work.rests, a.ID())
-	l.task.work.setbacks.count = 0
+	l.task.work.setbacks.count, l.task.work.answeredAt = 0, d.now
 	d.pace.answers++
 	d.fundChecks(l)
 	d.startNext(a)

@@ -19,9 +19,9 @@ const (
 	reclaimInterval, agentsCountedPerSecond = 5.0, 50_000
 	// An analyst must have been short for shortPatience seconds, and a lease must have run for longRun.
 	shortPatience, longRun = 30, 60
-	// A lease that is known to end within soonEnough seconds is left to do so.
-	soonEnough   = 600
-	mostSetbacks = 3
+	// A lease that is known to end within soonEnough seconds is left to do so. Nothing is known of one that has run farOverdue times as long as expected.
+	soonEnough, farOverdue = 600, 8
+	mostSetbacks           = 3
 )
 
 // setbacks counts how often a job has lost runs that had begun since it last did so. An answer sets it back to zero.
@@ -70,10 +70,21 @@ func (d *Dispatcher) countSlots(a *agent) {
 		c.slots[l.task.work.analyst] += l.width()
 		// While the leader is behind, every lease seems long. So does a block that has several shards for each slot.
 		isLong := !d.pace.overloaded && d.ran(l) >= d.tuning.spedUp(longRun)*float64(l.span.Size())/float64(l.width())
-		if isLong && (l.task.seconds() == 0 || d.remaining(l) > d.tuning.spedUp(soonEnough)) {
+		if isLong && !d.endsSoon(l) {
 			c.long = append(c.long, l)
 		}
 	}
+}
+
+// endsSoon does not fear the worst of a lease that is merely late, while others of its job still end. A rescue does, since
+// a copy costs only one run. This would lose one that is nearly done.
+func (d *Dispatcher) endsSoon(l *lease) bool {
+	expected, ran := l.agent.expects(l.task), d.ran(l)
+	left := timeLeft(expected, ran)
+	if ran > farOverdue*expected || l.task.work.answeredAt < l.startedAt+expected {
+		left = d.remaining(l)
+	}
+	return expected > 0 && left <= d.tuning.spedUp(soonEnough)
 }
 
 // takeSlots acts on a count that has ended.
