@@ -101,7 +101,12 @@ func (least LeastLevel) KeptLevel(c *contract.Contract, shards uint64) uint8 {
 
 // RoomFor is [MaxKeptBytes], and the kept subtrees' and the root's copies of so many bytes of concat outputs from each shard.
 func RoomFor(c *contract.Contract, concatBytes float64) uint64 {
-	return MaxKeptBytes(c) + 2*uint64(min(concatBytes*float64(c.Shards), contract.MaxPoolConcatBytes))
+	return LeastLevel(0).RoomFor(c, concatBytes)
+}
+
+// RoomFor is the same for a job of this level.
+func (least LeastLevel) RoomFor(c *contract.Contract, concatBytes float64) uint64 {
+	return least.MaxKeptBytes(c) + 2*uint64(min(concatBytes*float64(c.Shards), contract.MaxPoolConcatBytes))
 }
 
 // MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together, at any [LeastLevel].

@@ -15,6 +15,8 @@ import (
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -115,9 +117,11 @@ func within(patience time.Duration) func(sample) bool {
 
 // request asks for the forecast of so many jobs like the sample's, with so many shards in all.
 func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateRequest {
+	order := &schema.Order{ConcatBytes: s.meanConcatBytes(), FileBytes: s.meanFileBytes(), ShardSeconds: s.meanSeconds()}
+	each := ledger.DefaultRules().LeastLevelFor(file.Contract, order).RoomFor(file.Contract, order.ConcatBytes)
 	return client.EstimateRequest{
 		Shards: shards, ShardSeconds: s.meanSeconds(), LongestSeconds: s.longest.Seconds(),
-		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs*reduce.RoomFor(file.Contract, s.meanConcatBytes()) + uint64(float64(shards)*s.meanFileBytes()),
+		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs*each + uint64(float64(shards)*order.FileBytes),
 		MemoryBytes: s.memoryBytes(file.Contract),
 	}
 }

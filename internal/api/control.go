@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // maxListed bounds a job's labels, and the analysts that it is shared with, since every list of jobs carries them.
@@ -215,7 +216,7 @@ func (s *server) extend(c *call, extension client.Extension) (any, error) {
 	if parent.record.Bulky { // that counts only its root, since its subtrees are objects, and they have the same rows again
 		resultBytes *= 2
 	}
-	order.ConcatBytes = max(order.ConcatBytes, room.RowBytesEach(&terms, resultBytes))
+	order.ConcatBytes = max(order.ConcatBytes, room.RowBytesEach(&terms, reduce.LeastLevel(parent.record.LeastLevel), resultBytes))
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
 	settings := &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns}
 	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings})

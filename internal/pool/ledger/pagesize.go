@@ -32,11 +32,19 @@ func (book *jobBook) GivesLargePages() bool { return book.RulesVersion() >= larg
 
 // leastLevelFor returns that of a new job.
 func (book *jobBook) leastLevelFor(c *contract.Contract, order *schema.Order) reduce.LeastLevel {
-	shardBytes := float64(reduce.MaxFixedBytes(c, 0)) + order.ConcatBytes + cmp.Or(order.FileBytes, float64(c.FileBytes()))
-	if !book.GivesLargePages() || book.rules.FewestPages == 0 || order.SmallPages || shardBytes > lightShardBytes || order.ShardSeconds >= longShardSeconds {
+	if !book.GivesLargePages() {
 		return 0
 	}
-	return reduce.LeastLevel(min(bits.Len64(max(c.Shards/book.rules.FewestPages, 1))-1, highestLeastLevel))
+	return book.rules.LeastLevelFor(c, order)
+}
+
+// LeastLevelFor returns that of a new job, under the newest version of the rules.
+func (r Rules) LeastLevelFor(c *contract.Contract, order *schema.Order) reduce.LeastLevel {
+	shardBytes := float64(reduce.MaxFixedBytes(c, 0)) + order.ConcatBytes + cmp.Or(order.FileBytes, float64(c.FileBytes()))
+	if r.FewestPages == 0 || order.SmallPages || shardBytes > lightShardBytes || order.ShardSeconds >= longShardSeconds {
+		return 0
+	}
+	return reduce.LeastLevel(min(bits.Len64(max(c.Shards/r.FewestPages, 1))-1, highestLeastLevel))
 }
 
 // NeedOfNew returns the room that a job would book, were it submitted now.

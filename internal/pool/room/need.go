@@ -42,8 +42,8 @@ const variantBytes = 8 << 10
 
 // NeedOf goes by a job's contract and the size of its pages, and by what its order declares of outputs whose size no contract shows.
 func NeedOf(c *contract.Contract, order *schema.Order, least reduce.LeastLevel) Need {
-	rows := (reduce.RoomFor(c, order.ConcatBytes) - reduce.MaxKeptBytes(c)) / keptCopies
-	result := least.MaxKeptBytes(c) + keptCopies*rows
+	result := least.RoomFor(c, order.ConcatBytes)
+	rows := (result - least.MaxKeptBytes(c)) / keptCopies
 	// A page that is added up in order has at most one unpaired subtree of each level.
 	unpaired := uint64(least.KeptLevel(c, c.Shards))
 	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
@@ -76,8 +76,8 @@ func (n Need) variants() int {
 }
 
 // RowBytesEach returns how many bytes of concat rows a shard wrote on average, by what its job's result takes.
-func RowBytesEach(c *contract.Contract, resultBytes uint64) float64 {
-	return float64(less(resultBytes, reduce.MaxKeptBytes(c))/keptCopies) / float64(c.Shards)
+func RowBytesEach(c *contract.Contract, least reduce.LeastLevel, resultBytes uint64) float64 {
+	return float64(less(resultBytes, least.MaxKeptBytes(c))/keptCopies) / float64(c.Shards)
 }
 
 // RowBytesIn returns how much of a block's value of so many bytes must be rows of concat outputs.
