@@ -192,6 +192,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [lean-stand-ins](lean-stand-ins.md) | How does a benchmark measure the pool, and not its fleet? |
 | | [sped-up-rules](sped-up-rules.md) | Why did sped-up runs hide the cost of checks? |
 | | [a-real-day](a-real-day.md) | How is a working day measured on real processes? |
+| | [a-day-to-its-end](a-day-to-its-end.md) | What kept a whole day from ending, and what made its mix cheaper? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
 | | [closing-runs](closing-runs.md) | What did faults at full size, an hour's soak and 900 machines find? |

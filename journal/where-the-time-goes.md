@@ -74,3 +74,27 @@ The question: with the [bounds against overload](overload.md), does the day that
 
 It ended at about 360 s, when the pool refused a job for lack of room on a disk of 32 GiB. That was before the night, in which 0.7.0 failed, so the question of descriptors is still open. All 734 jobs that had sealed equalled a local run.
 The bounds do not save the rate. This day is [far more than the leader can count](bugs/small-jobs-starve-the-votes.md), and the dispatcher has no gate that stops it from cutting more work meanwhile.
+
+## The day's mix
+
+These are the shares of all servers' CPU time in `tidelab bench mix --agents 10000 --shards 500000 --faster 7`, in three runs of commit f5d93ca4 on [a crowded machine](a-day-to-its-end.md). The whole is about 400 µs for an accepted shard, which takes 3.6 to 3.8 runs and 0.45 votes.
+
+| Part | Share | It grows with |
+|---|---|---|
+| Gateways, of which a third is writing to agents | 27 to 30% | votes, and a heartbeat a second for each busy agent |
+| Keepers and objects | 18 to 22% | maps, which are under one in a hundred of the shards |
+| The log and the store | 12 to 14% | blocks |
+| The collector | 9 to 12% | maps, and the heap |
+| The dispatcher | 8 to 9% | votes and open jobs |
+| Three ledgers | 5 to 6% | votes |
+| Their checkpoints | 4 to 5% | open jobs and machines |
+| The API, the leader's links and all else | 10% | |
+
+The counts below come from the code, for a block that takes three votes.
+
+| A value is | Hashed | Checked or decoded | Added | Written |
+|---|---|---|---|---|
+| Small | 8 times: by a gateway and the leader for each vote, and by two keepers | 8 times, likewise | twice | to three logs and three stores, or in a batch to two disks |
+| A map that is stored alone | 3 times, and packed about 5 times more | 3 times | twice | to two or three disks |
+
+A small value's hashes and checks are only 1.5% of the time. So the cost is that of messages, and only fewer votes for each shard can lower it by much. A larger fleet has those, since its variants soon have enough shards for blocks of 16.
