@@ -80,7 +80,8 @@ func FuzzCheckListing(f *testing.F) {
 	input, tree := keptInputOf(131), NewTree(131, keptDigests)
 	for number := range Listings(131) {
 		listing, _ := tree.Listing(f.Context(), number)
-		f.Add(KeptPart{true, number}.String(), listing)
+		f.Add(KeptPart{IsListing: true, Number: number}.String(), listing)
+		f.Add(KeptPart{IsParcel: true, Number: number}.String(), listing)
 		f.Add("listing-02", listing[1:])
 	}
 	f.Fuzz(func(t *testing.T, name string, listing []byte) {

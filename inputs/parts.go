@@ -9,15 +9,22 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-// A KeptPart is what a machine fetches of a kept input at once: one file, or one listing.
+// A KeptPart is what a machine fetches of a kept input at once: one file, one listing, or one listing's parcel.
 type KeptPart struct {
 	IsListing bool
 	Number    uint64
+	IsParcel  bool
 }
+
+// ParcelOf returns the parcel that a file is in, if the file is small.
+func ParcelOf(file uint64) KeptPart { return KeptPart{IsParcel: true, Number: file / ListingFiles} }
 
 func (p KeptPart) String() string {
 	if p.IsListing {
 		return fmt.Sprint("listing-", p.Number)
+	}
+	if p.IsParcel {
+		return fmt.Sprint("parcel-", p.Number)
 	}
 	return fmt.Sprint("file-", p.Number)
 }
@@ -26,7 +33,8 @@ func (p KeptPart) String() string {
 func ParseKeptPart(name string, files uint64) (p KeptPart, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	p.Number, _ = strconv.ParseUint(digits, 10, 64)
-	if p.IsListing = kind == "listing"; p.IsListing {
+	p.IsListing, p.IsParcel = kind == "listing", kind == "parcel"
+	if p.IsListing || p.IsParcel {
 		files = Listings(files)
 	}
 	return p, p.String() == name && p.Number < files
@@ -48,7 +56,9 @@ func (p KeptPart) Key(handle contract.Hash) contract.Hash {
 // KeptElsewhere returns files whose parts are fetched as they are needed.
 func KeptElsewhere(fetch func(context.Context, KeptPart) ([]byte, error)) Kept {
 	return Kept{
-		Listing: func(ctx context.Context, number uint64) ([]byte, error) { return fetch(ctx, KeptPart{true, number}) },
-		Read:    wholeFiles(func(ctx context.Context, file uint64) ([]byte, error) { return fetch(ctx, KeptPart{false, file}) }),
+		Listing: func(ctx context.Context, number uint64) ([]byte, error) {
+			return fetch(ctx, KeptPart{IsListing: true, Number: number})
+		},
+		Read: wholeFiles(func(ctx context.Context, file uint64) ([]byte, error) { return fetch(ctx, KeptPart{Number: file}) }),
 	}
 }

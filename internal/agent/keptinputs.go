@@ -13,13 +13,15 @@ import (
 type KeptAddress struct {
 	Input contract.Input
 	inputs.KeptPart
+	// listed has the files of a parcel's listing.
+	listed []contract.Digest
 }
 
 type keptKey struct{}
 
 // asking returns a context whose downloads, from any source, are of one part of a kept input.
 func asking(ctx context.Context, input contract.Input, part inputs.KeptPart) context.Context {
-	return context.WithValue(ctx, keptKey{}, &KeptAddress{input, part})
+	return context.WithValue(ctx, keptKey{}, &KeptAddress{Input: input, KeptPart: part})
 }
 
 // askedOf returns nil for a download by hash.
@@ -44,6 +46,17 @@ func (a *KeptAddress) readListing(file io.Reader) ([]byte, error) {
 		err = errWrongHash
 	}
 	return listing, err
+}
+
+func (a *KeptAddress) isParcel() bool { return a != nil && a.IsParcel }
+
+// checkParcel fails with errWrongHash unless each of its files has its hash.
+func (a *KeptAddress) checkParcel(file io.Reader) error {
+	parcel, err := io.ReadAll(io.LimitReader(file, int64(inputs.ParcelBytes(a.listed))+1))
+	if err == nil && !inputs.IsParcelOf(a.listed, parcel) {
+		err = errWrongHash
+	}
+	return err
 }
 
 func (f *jobFiles) ReadListing(ctx context.Context, input int, number uint64) ([]byte, error) {

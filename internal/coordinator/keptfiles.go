@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -47,11 +46,12 @@ func (c *Coordinator) EachKeptFile(ctx context.Context, job uint64, output strin
 	return c.listTrusted(ctx, job, output, start, end, func(files []keeper.KeptFile) error { return c.keeper(ctx).ReadFiles(files, use) })
 }
 
-// KeptFile returns one file, for a reader who checks it against the job's result.
-func (c *Coordinator) KeptFile(ctx context.Context, job uint64, output string, shard uint64) (kept []byte, err error) {
+// KeptFiles returns the files of at most maxBytes each, end to end, for a reader who checks them against the job's result.
+func (c *Coordinator) KeptFiles(ctx context.Context, job uint64, output string, start, end, maxBytes uint64) (kept []byte, err error) {
 	k := c.keeper(ctx)
-	err = c.listKept(k, job, output, shard, shard+1, func(files []keeper.KeptFile) error {
-		return k.ReadFiles(files, func(file []byte) error { kept = bytes.Clone(file); return nil })
+	err = c.listKept(k, job, output, start, end, func(files []keeper.KeptFile) error {
+		files = slices.DeleteFunc(files, func(file keeper.KeptFile) bool { return file.Digest.Size > maxBytes })
+		return k.ReadFiles(files, func(file []byte) error { kept = append(kept, file...); return nil })
 	})
 	return kept, err
 }

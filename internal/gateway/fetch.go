@@ -22,6 +22,8 @@ func (g *Gateway) fetchFromLeader(path string, offset int64) (_ io.ReadCloser, s
 	})
 }
 
+var errNotAtLeader = errors.New("the leader answered 404 Not Found")
+
 // askForFile needs a ctx that ends once the body is closed.
 func (g *Gateway) askForFile(ctx context.Context, path string, offset int64) (_ io.ReadCloser, size int64, err error) {
 	defer func() {
@@ -52,6 +54,9 @@ func (g *Gateway) askForFile(ctx context.Context, path string, offset int64) (_ 
 	}
 	if response.StatusCode != want {
 		response.Body.Close()
+		if response.StatusCode == http.StatusNotFound {
+			return nil, 0, errNotAtLeader
+		}
 		return nil, 0, fmt.Errorf("the leader answered %s", response.Status)
 	}
 	g.metrics.blobFetches.Inc()

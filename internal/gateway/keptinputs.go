@@ -12,7 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// The listings of kept inputs, and their files of up to smallPartBytes, are cached in memory. A job may have millions of them.
+// The listings of kept inputs, their parcels, and their files of up to smallPartBytes, are cached in memory. A job may have millions of them.
 const smallPartBytes, smallPartsBytes = 64 << 10, 32 << 20
 
 var errNoSuchPart = errors.New("no running job has that part")
@@ -45,7 +45,7 @@ func (smallPart) Close() error { return nil }
 
 func (k keptInput) open(ctx context.Context, part inputs.KeptPart) (io.ReadSeekCloser, error) {
 	number := part.Number
-	if !part.IsListing {
+	if !part.IsListing && !part.IsParcel {
 		number /= inputs.ListingFiles
 	}
 	listing, err := k.small(ctx, inputs.KeptPart{IsListing: true, Number: number}, inputs.MaxListingBytes, func(data []byte) bool {
@@ -55,6 +55,9 @@ func (k keptInput) open(ctx context.Context, part inputs.KeptPart) (io.ReadSeekC
 	if err != nil || part.IsListing {
 		return smallPart{bytes.NewReader(listing)}, err
 	}
+	if part.IsParcel {
+		return k.openParcel(ctx, part, listing)
+	}
 	want := (&contract.Decoder{Rest: listing[part.Number%inputs.ListingFiles*contract.DigestBytes:]}).Digest()
 	if want.Size > smallPartBytes {
 		return k.cache.openFrom(ctx, k.of.newestJob.Load(), want.Hash, func(_ contract.Hash, offset int64) (io.ReadCloser, int64, error) {
@@ -63,6 +66,19 @@ func (k keptInput) open(ctx context.Context, part inputs.KeptPart) (io.ReadSeekC
 	}
 	file, err := k.small(ctx, part, want.Size, func(data []byte) bool { return contract.DigestOf(data) == want })
 	return smallPart{bytes.NewReader(file)}, err
+}
+
+// openParcel has none to give while the leader is of 0.7.0. The agent then asks for each file.
+func (k keptInput) openParcel(ctx context.Context, part inputs.KeptPart, listing []byte) (io.ReadSeekCloser, error) {
+	files, err := inputs.CheckListing(k.input, part.Number, listing)
+	if err != nil {
+		return nil, err
+	}
+	parcel, err := k.small(ctx, part, inputs.ParcelBytes(files), func(data []byte) bool { return inputs.IsParcelOf(files, data) })
+	if errors.Is(err, errNotAtLeader) {
+		err = errNoSuchPart
+	}
+	return smallPart{bytes.NewReader(parcel)}, err
 }
 
 func (k keptInput) small(ctx context.Context, part inputs.KeptPart, maxBytes uint64, isSound func([]byte) bool) ([]byte, error) {

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -51,6 +52,52 @@ func TestKeptFilesAreCheckedFetchedOnceAndShownOnlyToTheirReadersMachines(t *tes
 		part, token string
 		want        int
 	}{{"file-0", stranger.token, http.StatusNotFound}, {"file-3", reader.token, http.StatusNotFound}, {"file-2", reader.token, http.StatusServiceUnavailable}} {
+		if got := r.get(own+test.part, "Authorization", "Bearer "+test.token); got.status != test.want {
+			t.Errorf("%s: got %v, want %d", test.part, got, test.want)
+		}
+	}
+}
+
+func TestAParcelIsCheckedFetchedOnceAndShownOnlyToItsReadersMachines(t *testing.T) {
+	r, c, l := withLeader(t)
+	const files = 3 * inputs.ListingFiles
+	digests := slices.Repeat([]contract.Digest{contract.DigestOf([]byte("wet"))}, files)
+	digests[1] = contract.DigestOf(make([]byte, inputs.MaxParcelFileBytes+1))
+	tree := inputs.NewTree(files, func(_ context.Context, start, end uint64) ([]contract.Digest, error) { return digests[start:end], nil })
+	input, j := inputs.KeptInput(&contract.Contract{Shards: files}, "wet", contract.JoinAll(digests)), newJob(1, 1)
+	input.Name = "floods"
+	j.contract.Inputs = []contract.Input{input}
+	j.Contract = j.contract.Encode()
+	// The leader has the second parcel wrong, and like one of 0.7.0 it does not know the third.
+	parts := map[string]string{"parcel-0": strings.Repeat("wet", 63), "parcel-1": strings.Repeat("wet", 63) + "dry"}
+	for number := range uint64(3) {
+		listing, _ := tree.Listing(t.Context(), number)
+		parts[inputs.KeptPart{IsListing: true, Number: number}.String()] = string(listing)
+	}
+	var fetches atomic.Int32
+	for part, body := range parts {
+		c.HandleFunc(wire.LinkKeptPath+"1/floods/"+part, func(w http.ResponseWriter, request *http.Request) {
+			fetches.Add(1)
+			http.ServeContent(w, request, "", time.Time{}, strings.NewReader(body))
+		})
+	}
+	reader, stranger, own := r.join(l), r.join(l), wire.AgentBlobPath+inputs.KeptHandle(input).String()+"/"
+	l.grant(reader, j, 0)
+
+	for range 2 {
+		if got := r.get(own+"parcel-0", "Authorization", "Bearer "+reader.token); got.body != parts["parcel-0"] || fetches.Load() != 2 {
+			t.Errorf("got %v after %d fetches", got, fetches.Load())
+		}
+	}
+	for _, test := range []struct {
+		part, token string
+		want        int
+	}{
+		{"parcel-0", stranger.token, http.StatusNotFound},
+		{"parcel-1", reader.token, http.StatusServiceUnavailable},
+		{"parcel-2", reader.token, http.StatusNotFound},
+		{"parcel-3", reader.token, http.StatusNotFound},
+	} {
 		if got := r.get(own+test.part, "Authorization", "Bearer "+test.token); got.status != test.want {
 			t.Errorf("%s: got %v, want %d", test.part, got, test.want)
 		}

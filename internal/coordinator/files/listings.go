@@ -44,15 +44,15 @@ func (p *Parts) Read(ctx context.Context, job uint64, output string, part inputs
 
 // read forgets a tree whose listing fails the check, or one flipped bit would hold its readers up for as long as this node leads.
 func (p *Parts) read(ctx context.Context, job uint64, output string, part inputs.KeptPart, check func(listing []byte) error) ([]byte, error) {
-	if !part.IsListing {
-		return p.node.KeptFile(ctx, job, output, part.Number)
+	if !part.IsListing && !part.IsParcel {
+		return p.node.KeptFiles(ctx, job, output, part.Number, part.Number+1, contract.MaxFileBytes)
 	}
 	key, shards := treeKey{job: job, output: output}, uint64(0)
 	err := p.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		j := l.Job(job)
 		if j == nil || j.Contract() == nil {
 			return ledger.ErrNoSuchJob
-		} else if j.Result() == nil {
+		} else if j.Result() == nil && part.IsListing {
 			return coordinator.ErrNoResult
 		}
 		key.root, shards = string(j.Result().GetRoot()), j.Contract().Shards
@@ -60,6 +60,9 @@ func (p *Parts) read(ctx context.Context, job uint64, output string, part inputs
 	})
 	if err != nil {
 		return nil, err
+	}
+	if first := part.Number * inputs.ListingFiles; part.IsParcel {
+		return p.node.KeptFiles(ctx, job, output, first, min(first+inputs.ListingFiles, shards), inputs.MaxParcelFileBytes)
 	}
 	tree, err := p.trees.Get(ctx, key, func() (*inputs.Tree, error) {
 		tree := inputs.NewTree(shards, func(ctx context.Context, start, end uint64) ([]contract.Digest, error) {
