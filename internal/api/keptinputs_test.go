@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -95,6 +96,24 @@ func TestAChainOfJobsReadsKeptFilesThatOutliveTheirJobs(t *testing.T) {
 	contains(t, u.run("replay", export, "--pool", "--everyone"), longer.ResultHash.String(), "MATCH")
 	forged := must(filepath.Abs("../../docs/vectors/mismatch/forged-file-of-a-source.zip"))
 	contains(t, pooltest.Run(t, u.path, "replay", forged, "--pool", "--everyone").Stderr, `MISMATCH: input "from"`)
+}
+
+func TestSmallKeptFilesReachAgentsInParcels(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	u := p.analyst
+	source := u.job("submit", writeRelay(t, 70, 1200), "--wait") // every fifth file is too large for a parcel
+	u.replays(u.job("submit", writeRelay(t, 70, 1, filesOf(source)), "--wait"))
+	digests := must(u.KeptFiles(t.Context(), source, "made")).Digests
+	if got := u.send("GET", "/jobs/"+source.ID+"/outputs/made/parcel-1", ""); !inputs.IsParcelOf(digests[64:], []byte(got.body)) {
+		t.Errorf("the last parcel is %d, with %d bytes", got.StatusCode, len(got.body))
+	}
+	for shard := 64; shard < len(digests); shard++ {
+		singles := must(filepath.Glob(filepath.Join(p.Dir, "a*", "cache", digests[shard].Hash.String())))
+		if isLarge := digests[shard].Size > inputs.MaxParcelFileBytes; isLarge != (len(singles) > 0) {
+			t.Errorf("file %d, of %d bytes, came by itself to %d machines", shard, digests[shard].Size, len(singles))
+		}
+	}
 }
 
 func TestReadingKeptFilesNeedsAccessAndStaysInTheirGroup(t *testing.T) {
