@@ -88,7 +88,8 @@ func (n *Node) bootLog() (found wal.Found, damage, err error) {
 func (n *Node) bootStore(found wal.Found) error {
 	store, at, err := n.openOwnStore()
 	if errors.Is(err, ErrDamaged) {
-		if found.Shortened != nil {
+		// A store that is past the hole, and yet not in the log, shows that the log has lost its end too.
+		if base, _ := n.log.Span(); found.Shortened != nil && at.Applied.Index < base.Index {
 			err = holeError{found.Shortened}
 		}
 		return n.bootWithoutStore(err, found.Note, at)

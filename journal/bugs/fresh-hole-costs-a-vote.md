@@ -10,6 +10,8 @@ Part of this bug is open.
 
 **Fix** (`replica/hole.go`). If the log's end and its state are sound, and the others can elect nobody for 2 s, the member borrows a fellow's checkpoint that its log holds, or that lies past its end. It then votes as one with a broken store does. It never takes one from before the hole: the hole may then hold the only copy of a confirmed write that is up.
 
+A tester, a model, found that the first version also did so if the store was ahead of the log's end. That is the only sign that a log of release 0.7.0 was cut between two writes, and the member voted without five confirmed ones. The store must now lie before the hole (`TestAHoleExcusesNoLogThatEndsBeforeItsStore`).
+
 In the simulator, links are cut, the power fails, and a bare majority comes back with such a hole in one log. Of 2,718 such pools 2,244 served, where none of 186 had before, and none lost a write (`go test ./internal/lab/poolsim -run BridgesAHole -holes 3000`). A build that took any checkpoint lost one within 25 seeds.
 
 | Option | Why not |
