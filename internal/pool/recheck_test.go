@@ -164,3 +164,31 @@ func TestAJobThatIsSealedOnASourceInDoubtShowsThatDoubt(t *testing.T) {
 		t.Errorf("the reader is %v, with %d shards in doubt", reader.State(), r.ledger.Doubted(reader))
 	}
 }
+
+func TestTheRecheckOfAFailedJobLeavesMostOfABusyPoolToOtherJobs(t *testing.T) {
+	const kept, rounds = 300, 60
+	r := newSetRig(t)
+	failed := r.add("", "a", kept+1, assured(screening))
+	r.compute(failed, kept, "right")
+	r.failAt(failed, kept)
+	r.lead()
+	for _, name := range []string{"di", "eve", "fay"} {
+		r.connection("attach", r.enrol(name, "", true).ID())
+	}
+	r.dispatcher.Start(r.now)
+	running := r.add("", "b", 100*rounds)
+	r.setBanned("ann", true)
+	shards := map[uint64]uint64{}
+	for range rounds {
+		r.wait(time.Second)
+		for id := r.ids["di"]; id <= r.ids["fay"]; id++ {
+			if leases := r.holds[id]; len(leases) > 0 {
+				shards[leases[0].Job] += leases[0].Span.Size()
+				r.answerLease(id, leases[0], "right", 1)
+			}
+		}
+	}
+	if shards[failed] == 0 || 4*shards[failed] > shards[running] {
+		t.Errorf("it had %d runs, and the running job %d", shards[failed], shards[running])
+	}
+}

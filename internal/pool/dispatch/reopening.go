@@ -10,13 +10,13 @@ import (
 // as a share of the fleet can run them. Their draws are as fair as any: only the time of each is put off.
 
 const (
-	// While jobs run, the rechecks of all sealed jobs have recheckShare of the fleet between them, and whatever is idle.
+	// While jobs run, the rechecks of all ended jobs have recheckShare of the fleet between them, and whatever is idle.
 	recheckShare = 1.0 / 8
 	// Otherwise they keep idleRechecks open for each slot. More would only stand in the next job's way.
 	idleRechecks = 2
 )
 
-// rechecking is what the rechecks of all sealed jobs have in common.
+// rechecking is what the rechecks of all ended jobs have in common.
 type rechecking struct {
 	// credit is in seconds of work. open counts their tasks, but for those that find nobody, and may wait for days.
 	credit float64
@@ -79,7 +79,7 @@ func (d *Dispatcher) countAsReopened(t *task) {
 	if t.Waived() || t.place < 0 {
 		return
 	}
-	q, ended := &t.work.backlog, t.work.job.Sealed()
+	q, ended := &t.work.backlog, !t.work.job.Running()
 	t.fromBacklog, q.open = true, q.open+1
 	if t.waiting {
 		return
