@@ -12,6 +12,12 @@ func (s *server) commit(c *call, command *schema.Command) (ledger.Outcome, error
 	if err := s.beginChange(c); err != nil {
 		return ledger.Outcome{}, err
 	}
+	if !c.byOperator() {
+		if err := s.lines.proposals.Acquire(c.Context(), 1); err != nil {
+			return ledger.Outcome{}, err
+		}
+		defer s.lines.proposals.Release(1)
+	}
 	if err := c.revoked(); err != nil {
 		return ledger.Outcome{}, err
 	}

@@ -27,6 +27,7 @@ func TestAChangeThatFindsItsLineFullLeavesWithItsCaller(t *testing.T) {
 	for line, fill := range map[string]func(*lines, *call){
 		"request": func(l *lines, c *call) { _, _ = l.tries.take(c.Context(), string(c.requestKey()), 1) },
 		"analyst": func(l *lines, c *call) { _, _ = l.changes.take(c.Context(), "ann", changesEach) },
+		"the log": func(l *lines, _ *call) { l.proposals.TryAcquire(proposalsInAll) },
 		"all":     func(l *lines, _ *call) { l.changes.all.TryAcquire(changesInAll) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -38,6 +39,7 @@ func TestAChangeThatFindsItsLineFullLeavesWithItsCaller(t *testing.T) {
 			fill(s.lines, c)
 			queues := len(s.lines.tries.byName) + len(s.lines.changes.byName)
 			_, err := s.commit(c, &schema.Command{Origin: c.origin(c.requestKey())})
+			c.endChange()
 			if left := len(s.lines.tries.byName) + len(s.lines.changes.byName); !errors.Is(err, context.DeadlineExceeded) || left != queues {
 				t.Errorf("behind the line of %s: got %v, and %d queues have become %d", line, err, queues, left)
 			}

@@ -47,8 +47,25 @@ func (c *call) showLifeWhileHeld(hold time.Duration) (stop func()) {
 // showLifeWhileBusy is for a request that would be quick, but for the others ahead of it. It gives a sign only if the pool
 // has got further since the last, so one that has lost its majority or its disk is still given up in time.
 func (s *server) showLifeWhileBusy(c *call) (stop func()) {
-	began, advanced := time.Now(), c.followProgress(s.node.Replica().Status, &s.lines.looks)
+	began, advanced := time.Now(), c.followProgress(s.logStatus, &s.lines.looks)
 	return c.showLifeIf(lifeInterval, func() bool { return advanced() && time.Since(began) < longestBusyLife })
+}
+
+// sharedInRounds has the signs of life of one round share one status. Each would otherwise take the log's lock, and a crowd's would hold the log up.
+func sharedInRounds(status func() replica.Status) func() replica.Status {
+	const sharedFor = lifeInterval / 8
+	var mu sync.Mutex
+	var last replica.Status
+	var until time.Time
+	return func() replica.Status {
+		mu.Lock()
+		defer mu.Unlock()
+		if !time.Now().Before(until) {
+			last = status()
+			until = time.Now().Add(sharedFor)
+		}
+		return last
+	}
 }
 
 // followProgress returns what reports whether the work ahead of a call has got further since it last did.

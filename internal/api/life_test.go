@@ -9,6 +9,7 @@ import (
 	"net/textproto"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -75,4 +76,19 @@ func TestAReadThatOnlyWaitsForSlowFollowersShowsNoLife(t *testing.T) {
 			t.Errorf("want a sign only in this case, and only after progress: %+v", test)
 		}
 	}
+}
+
+func TestACrowdsSignsOfLifeAskTheLogOnceInEachRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked uint64
+		status := sharedInRounds(func() replica.Status { asked++; return replica.Status{Applied: asked} })
+		for round := uint64(1); round <= 3; round++ {
+			for range 1000 {
+				if got := status().Applied; got != round {
+					t.Fatalf("round %d has the log's answer %d", round, got)
+				}
+			}
+			time.Sleep(lifeInterval)
+		}
+	})
 }

@@ -20,6 +20,8 @@ const (
 	looksEach, looksInAll = 4, 32
 	// A change has its turn from its first check to its commit, since a command that is proposed cannot be called back.
 	changesEach, changesInAll = 32, 512
+	// The log is applied in order, so votes wait for every change that is in it. Only proposalsInAll are, and the rest wait outside.
+	proposalsInAll = 32
 	// uploadsEach bounds the buffers that one analyst's uploads hold.
 	uploadsEach = 8
 	// callersEach bounds one analyst's requests in a line, with or without a turn. Each keeps a socket.
@@ -35,6 +37,7 @@ type lines struct {
 	looks, changes, uploads line
 	// tries has one turn for all copies of a request, and edits one for each analyst's records.
 	tries, edits line
+	proposals    *semaphore.Weighted
 }
 
 func newLines() *lines {
@@ -44,6 +47,8 @@ func newLines() *lines {
 		uploads: line{what: "uploads", each: uploadsEach, callers: uploadsEach},
 		tries:   line{what: "tries of one change", each: 1, callers: callersEach},
 		edits:   line{each: 1},
+
+		proposals: semaphore.NewWeighted(proposalsInAll),
 	}
 }
 

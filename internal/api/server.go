@@ -65,6 +65,7 @@ type server struct {
 	arrivals    arrivals
 	submitters  submitters
 	lines       *lines
+	logStatus   func() replica.Status
 	waiters     waiters
 	forecasts   forecasts
 	toldEnds    toldEnds
@@ -83,6 +84,7 @@ type server struct {
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits(), lines: newLines()}
+	s.logStatus = sharedInRounds(node.Replica().Status)
 	s.arrivals.requests = map[*room.Request]string{}
 	s.forecasts, s.toldEnds = forecasts{}, toldEnds{}
 	s.submitters.underWay = map[string]int{}
