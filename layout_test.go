@@ -29,6 +29,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool/quorum": {},
 		"internal/pool/share":  {},
+		"internal/pool/panel":  {},
 		"internal/pool/room":   {"contract", "reduce", "internal/pool/schema"},
 		"internal/pool/draw":   {"reduce"},
 		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum", "internal/pool/draw", "internal/pool/room"},

@@ -35,6 +35,7 @@ real coordinators over a simulated clock, network and disks. A seed always runs 
 	cmd.Flags().Uint64Var(&s.count, "seeds", 1000, "how many seeds to run")
 	cmd.Flags().BoolVar(&s.trace, "trace", false, "run one seed, and print what happens")
 	cmd.Flags().BoolVar(&s.options.LogOnly, "log-only", false, "test only the replicated log, which is faster")
+	cmd.Flags().BoolVar(&s.options.Panels, "panels", false, "have enough idle agents for jobs to get panels")
 	cmd.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return cmd
 }

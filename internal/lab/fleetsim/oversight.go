@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
@@ -31,6 +32,10 @@ type blockRecord struct {
 	drawer *dispatch.Dispatcher
 	// drawn has the last such ticket of each. A later leader sends that again to a machine which still holds it, and that is no draw.
 	drawn map[ledger.WorkerID]draw.Purpose
+	// seats has the machine of each owner on its panel, which was drawn at seatedAt and is settled by so many.
+	seats    map[uint32]ledger.WorkerID
+	seatedAt time.Duration
+	panel    int
 }
 
 type loggedVote struct {
@@ -68,6 +73,8 @@ func (o *oversight) lease(m *machine, lease dispatch.Lease) {
 	}
 	l, b, purpose := o.sim.Ledger(), o.block(lease.Job, lease.Span), o.purposeOf(m, lease)
 	switch {
+	case purpose.Panel() > 0:
+		o.seat(m, b, purpose.Panel())
 	case purpose.Drawn == 0 || purpose.IsProbe():
 	case len(b.votes) == 0 || purpose.Drawn < b.votes[0].index || purpose.Drawn > l.Pool().Applied:
 		o.violate("worker %d was drawn for %v before its vote was committed", m.id, lease.Span)
@@ -78,6 +85,18 @@ func (o *oversight) lease(m *machine, lease dispatch.Lease) {
 		}
 		b.drawer = o.sim.Dispatcher()
 	}
+}
+
+// seat requires a block's seats to be given at one moment, before any vote, and to different owners. One may be sent again.
+func (o *oversight) seat(m *machine, b *blockRecord, quorum int) {
+	if b.seats == nil {
+		b.seats, b.seatedAt, b.panel = map[uint32]ledger.WorkerID{}, o.sim.now, quorum
+	}
+	owner := o.sim.Ledger().Worker(m.id).Owner()
+	if earlier := b.seats[owner]; earlier != m.id && (earlier != 0 || o.sim.now != b.seatedAt || len(b.votes) > 0) {
+		o.violate("worker %d has its owner's second seat, or one on a second panel", m.id)
+	}
+	b.seats[owner] = m.id
 }
 
 func answerKey(worker ledger.WorkerID, hash []byte) string {
@@ -154,25 +173,28 @@ func (o *oversight) checkSeal(j *ledger.Job) {
 	o.results[j.ID()] = j.Result().Seal
 	for number := range j.Pages() {
 		for b := range j.Page(number).Blocks() {
-			if !o.isConfirmed(o.block(j.ID(), b.Span()).votes, string(b.Winner().GetHash())) {
+			if !o.isConfirmed(o.block(j.ID(), b.Span()), string(b.Winner().GetHash())) {
 				o.violate("%v was sealed without a standing vote and another owner's confirmation", b.Span())
 			}
 		}
 	}
 }
 
-func (o *oversight) isConfirmed(votes []loggedVote, winner string) bool {
-	l := o.sim.Ledger()
+func (o *oversight) isConfirmed(b *blockRecord, winner string) bool {
+	l, votes, seated := o.sim.Ledger(), b.votes, map[ledger.WorkerID]bool{}
 	stands := func(v loggedVote) bool {
 		verdicts := l.Worker(v.worker).Verdicts()
 		return v.hash == winner && (len(verdicts) == 0 || verdicts[len(verdicts)-1].Index < v.index)
 	}
 	for _, first := range votes {
+		if stands(first) && b.seats[l.Worker(first.worker).Owner()] == first.worker {
+			seated[first.worker] = true
+		}
 		for _, second := range votes {
 			if stands(first) && stands(second) && second.drawn >= first.index && l.Worker(first.worker).Owner() != l.Worker(second.worker).Owner() {
 				return true
 			}
 		}
 	}
-	return false
+	return b.panel > 0 && len(seated) >= b.panel
 }

@@ -176,6 +176,7 @@ func (a *agent) sendPieces(at int, ack *wire.Ack) {
 }
 
 func (a *agent) takeLease(lease *wire.Lease) {
+	a.f.checkSeat(a, lease)
 	if at := a.answerTo(lease.Block); at >= 0 {
 		a.answers = slices.Delete(a.answers, at, at+1)
 	}

@@ -66,6 +66,9 @@ func (a *analyst) submit(p *process) {
 	} {
 		p.core().Propose(command, nil)
 	}
+	if a.f.awaitsAgents(p) {
+		return
+	}
 	p.core().Propose(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome ledger.Outcome) {
 		if outcome.Err != nil {
 			return

@@ -22,6 +22,7 @@ import (
 type fullPool struct {
 	s        *sim
 	rules    ledger.Rules
+	tuning   dispatch.Tuning
 	gateways []*gateway
 	agents   []*agent
 	analysts []*analyst
@@ -34,13 +35,15 @@ type fullPool struct {
 	slots    uint32
 	batching coordinator.Batching
 	load     load
+	// seated has the agents on each shard's panel. It is nil in a pool that is too small for any.
+	seated map[jobShard][]*agent
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
 
 func newFullPool(s *sim) *fullPool {
 	w := &s.world
-	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), forgetful: s.chance(0.3)}
+	f := &fullPool{s: s, rules: ledger.DefaultRules(), tuning: dispatch.DefaultTuning(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), forgetful: s.chance(0.3)}
 	f.rules.Cache = ledger.Cache{} // so that all which may live in the store is read from there
 	f.rules.FewestPages = s.fewestPages
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
@@ -129,7 +132,7 @@ func (f *fullPool) boot(p *process) app {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.rand.Uint64())
 	core := coordinator.NewCore(coordinator.CoreConfig{
-		Rules: f.rules, Tuning: dispatch.DefaultTuning(), SigningKey: signingKey(),
+		Rules: f.rules, Tuning: f.tuning, SigningKey: signingKey(),
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   p.date,
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),

@@ -66,6 +66,8 @@ type Options struct {
 	NoFiles bool
 	// NoLoad makes no part slow or overloaded, and changes no other draw.
 	NoLoad bool
+	// Panels gives the pool enough trusted agents and idle slots for its jobs to get panels.
+	Panels bool
 	// Trace gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -119,6 +121,9 @@ func newSim(seed uint64, options Options) *sim {
 		return s
 	}
 	f := newFullPool(s)
+	if options.Panels {
+		f.growForPanels()
+	}
 	if s.work = f; !options.NoLoad {
 		f.load.start(seed)
 	}

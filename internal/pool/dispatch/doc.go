@@ -30,7 +30,7 @@
 // Each of these can be read alone, and an ordinary job on a sound pool hardly meets it.
 //
 //   - Many jobs: queue.go has those that wait, turns.go says which are cut from, and agenda.go which a tick tends.
-//     express.go lets small ones go ahead, reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
+//     express.go lets small ones go ahead, panels.go hastens them on an idle fleet, reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
 //   - Machines that have gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.

@@ -16,6 +16,8 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 		}
 	case t.span.Start > t.work.runsTo():
 		d.reassign([]*lease{l})
+	case l.isSpareSeat(), l.grant.IsSeat() && t.awaitsPanel():
+		d.watchSeat(l, finish)
 	case l.late || d.now < l.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
 	case finish > t.allowed(0) && (t.work.outlook.shardTime > 0 || d.seemsLost(l, finish)):
 		d.rescueIfWorthIt(l, finish)

@@ -42,6 +42,17 @@ func (p Purpose) IsProbe() bool { return p.Drawn == Probe.Drawn }
 // Probe marks a lease whose answer is no vote.
 var Probe = Purpose{Drawn: math.MaxUint64}
 
+// ToSit returns the purpose of a seat on a panel that so many settle. That takes the place of Spent, which only one who confirms has.
+func ToSit(quorum int) Purpose { return Purpose{Spent: uint16(quorum)} }
+
+// Panel returns the quorum that was given to [ToSit], or zero for any other purpose.
+func (p Purpose) Panel() int {
+	if p.Drawn != 0 {
+		return 0
+	}
+	return int(p.Spent)
+}
+
 // ToConfirm returns the purpose of a worker who was drawn.
 func ToConfirm(index uint64, spent int) Purpose {
 	return Purpose{Drawn: index, Spent: uint16(min(spent, beyondBudgets))}

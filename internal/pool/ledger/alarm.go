@@ -12,7 +12,8 @@ func (j *Job) Alarmed() bool { return j.record.Alarmed && !j.Screening() && !j.S
 // alarmIfConfirmed is for a vote that has been outvoted.
 func (book *voteBook) alarmIfConfirmed(j *Job, b *block, wrong vote) {
 	isConfirmed := func(first vote) bool {
-		return first.Answer == wrong.Answer && first.Index <= wrong.Drawn && book.voter(first).Owner() != book.voter(wrong).Owner()
+		isBacked := first.Index <= wrong.Drawn || first.Panel > 0 && wrong.Panel > 0
+		return first.Answer == wrong.Answer && isBacked && book.voter(first).Owner() != book.voter(wrong).Owner()
 	}
 	if j.record.Alarmed || j.Sealed() || j.Distrusts(wrong.Engine) || book.RulesVersion() < 6 || !slices.ContainsFunc(b.Votes, isConfirmed) {
 		return

@@ -59,7 +59,7 @@ type vote struct {
 	Worker, Answer, Spent, Stake, Class, Maker uint32
 	Seconds                                    float32
 	Engine                                     quorum.Engine
-	Owners                                     uint8
+	Owners, Panel                              uint8
 
 	Trusted, Judged, Dominant, Vouched, ArbiterAtHand, Slipped, Doubted, SmallPool bool
 }
@@ -109,7 +109,7 @@ func blockFrom(r *schema.PageBlock) *block {
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
 			Engine: quorum.Engine(v.Engine),
-			Owners: uint8(v.Owners),
+			Owners: uint8(v.Owners), Panel: uint8(v.Panel),
 		})
 	}
 	return b
@@ -134,7 +134,7 @@ func (b *block) fill(r *schema.PageBlock) {
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
 			Engine: uint32(v.Engine),
-			Owners: uint32(v.Owners),
+			Owners: uint32(v.Owners), Panel: uint32(v.Panel),
 		}
 	}
 }

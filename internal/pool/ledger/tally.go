@@ -35,7 +35,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 		}
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v) || j.discounts(b, v), Trusted: v.Trusted, Doubted: v.Doubted || j.Alarmed(),
-			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: budget,
+			Index: v.Index, Drawn: v.Drawn, Panel: int(v.Panel), Spent: j.spentOn(v), Budget: budget,
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand, Owners: int(v.Owners),
 		})

@@ -168,7 +168,7 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Worker: v.Worker, Answer: uint32(answer), Index: book.index, Drawn: v.Drawn,
 		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
-		SmallPool: v.SmallPool, Engine: quorum.Engine(v.Engine), Owners: uint8(v.Owners),
+		SmallPool: v.SmallPool, Engine: quorum.Engine(v.Engine), Owners: uint8(v.Owners), Panel: uint8(v.Panel),
 	}
 	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
 	book.noteVote(p, added)

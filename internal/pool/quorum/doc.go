@@ -11,6 +11,7 @@
 //     second was found within the risk budget that the job had left. See [Vote.Budget].
 //     Either way their classes must differ. See [Vote.MixedPairs].
 //   - An answer whose first vote is [Vote.Doubted] needs one more than [Full].
+//   - A [Vote.Panel] that agrees counts as [Full] backers. Until then, an answer that a seat gave first needs two more.
 //   - Each owner who gave another answer adds one to the number.
 //   - An answer that contradicts a seal needs a [DisputeLead].
 //   - A small pool may not have so many. See [Closing].

@@ -8,6 +8,10 @@ const (
 	Full    = 3
 )
 
+// afterSeat is the quorum of an answer whose first vote is a seat's, while its panel lacks some. Colluders get
+// a seat far more easily than a first vote, and may be able to make the panel fail. So they need two more friends.
+const afterSeat = Full + 2
+
 // Overrule is how many backers an answer needs against the vouched machines. If one volunteer
 // in five is honest, so many liars are drawn before any of those less than one time in 1,000.
 const Overrule = 32
@@ -28,6 +32,8 @@ type Tally struct {
 	// Missing is how many more matching votes would make a quorum. Of those, MissingOwners
 	// must be from new backers, and MissingVouched from vouched machines.
 	Missing, MissingOwners, MissingVouched int
+	// Seats counts the owners who have given it on the block's panel.
+	Seats int
 	// If Budget is positive, so few will do only if one is from a trusted worker
 	// whom the block's draws found within it.
 	Budget int
@@ -117,6 +123,7 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	s := weigh(votes, place)
 	t := Tally{First: place, Backers: s.backers, Dissenters: s.dissenters, OneClass: !s.twoClasses, Vouched: s.vouchedLead > 0}
 	t.NeedsClass, t.MixedPairs = t.OneClass && !s.dominant, votes[place].MixedPairs
+	t.Seats = s.seats
 	owed, wished := s.vouchedLacking(terms)
 	t.MissingVouched = max(owed, wished)
 
@@ -125,6 +132,8 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	first, size := &votes[place], Full
 	unmixed := first.MixedPairs && t.OneClass && s.backers >= Trusted
 	switch {
+	case s.seats < first.Panel && terms.Sealed == 0 && !decisive:
+		size = afterSeat
 	case first.Doubted && !decisive:
 		size = Full + 1
 	case terms.Strict || unmixed:
@@ -159,6 +168,8 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 // support is what a block's standing votes say for and against one answer.
 type support struct {
 	backers, dissenters int
+	// seats counts the owners who gave it on a panel.
+	seats int
 	// trustedBacker says that a trusted worker confirmed it within its first vote's budget.
 	trustedBacker        bool
 	twoClasses, dominant bool
@@ -171,7 +182,7 @@ type support struct {
 }
 
 func weigh(votes []Vote, place int) (s support) {
-	first := &votes[place]
+	first, hasSeats := &votes[place], false
 	var backerSpace, dissenterSpace [8]uint32
 	backers, dissenters := backerSpace[:0], dissenterSpace[:0]
 	for at := range votes {
@@ -179,7 +190,7 @@ func weigh(votes []Vote, place int) (s support) {
 		if v.Void {
 			continue
 		}
-		s.arbiterAtHand, s.ownersAtHand = v.ArbiterAtHand, v.Owners
+		s.arbiterAtHand, s.ownersAtHand, hasSeats = v.ArbiterAtHand, v.Owners, hasSeats || v.Panel > 0
 		switch {
 		case v.Answer != first.Answer:
 			s.lastDissent, dissenters = v.Index, append(dissenters, v.Owner)
@@ -196,7 +207,30 @@ func weigh(votes []Vote, place int) (s support) {
 		}
 	}
 	s.backers, s.dissenters = distinct(backers), distinct(dissenters)
+	if hasSeats {
+		s.weighPanel(votes, first)
+	}
 	return s
+}
+
+// weighPanel lets a panel that has agreed stand in for the confirmers of a full quorum. No owner counts twice for that.
+func (s *support) weighPanel(votes []Vote, first *Vote) {
+	var seatSpace, ownerSpace [16]uint32
+	seats, owners, needed, twoClasses, dominant := seatSpace[:0], ownerSpace[:0], Full, false, false
+	for at := range votes {
+		v := &votes[at]
+		if v.Void || v.Answer != first.Answer {
+			continue
+		}
+		if owners = append(owners, v.Owner); v.Panel > 0 {
+			seats, needed = append(seats, v.Owner), max(needed, v.Panel)
+			twoClasses, dominant = twoClasses || v.Class != first.Class, dominant || v.Dominant
+		}
+	}
+	if s.seats = distinct(seats); s.seats >= needed {
+		s.backers = min(s.backers+Full-1, distinct(owners))
+		s.twoClasses, s.dominant = s.twoClasses || twoClasses, s.dominant || dominant
+	}
 }
 
 // vouchedLacking returns how many more vouched votes the answer must have, and how many it waits for while they can be had.

@@ -21,6 +21,8 @@ func parse(text string) (votes []Vote) {
 				v.Trusted, v.Budget = false, 0
 			case "early":
 				v.Drawn = 0
+			case "seat":
+				v.Drawn, v.Budget, v.Panel = 0, 0, 4
 			case "after-first":
 				v.Drawn = 1
 			case "void":

@@ -25,6 +25,9 @@ type Vote struct {
 	// honest on every other, at no risk. As it is, a liar must commit itself before
 	// it can know who will check it, and is caught unless that turns out to be a friend.
 	Drawn uint64
+	// Panel is positive if its worker has a seat on the block's one panel, which was drawn before any vote. It confirms nothing
+	// by itself. But so many owners of those count as a full quorum: colluders hold so many seats less often than they are three in a row.
+	Panel int
 
 	// Spent is what the block's draws had spent on candidates when they found its worker. It is positive.
 	Spent int

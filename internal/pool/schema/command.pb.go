@@ -1659,6 +1659,8 @@ type Vote struct {
 	SmallPool bool `protobuf:"varint,41,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
 	// In a sealed job, about how many owners could have been asked, as far as that matters.
 	Owners uint32 `protobuf:"varint,220,opt,name=owners,proto3" json:"owners,omitempty"`
+	// If its worker has a seat on the block's panel, how many of those make a full quorum.
+	Panel uint32 `protobuf:"varint,1600,opt,name=panel,proto3" json:"panel,omitempty"`
 	// Takes the place of value for one that is in a batch.
 	Batch         uint64 `protobuf:"fixed64,50,opt,name=batch,proto3" json:"batch,omitempty"`
 	Offset        uint32 `protobuf:"varint,51,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1868,6 +1870,13 @@ func (x *Vote) GetSmallPool() bool {
 func (x *Vote) GetOwners() uint32 {
 	if x != nil {
 		return x.Owners
+	}
+	return 0
+}
+
+func (x *Vote) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
 	}
 	return 0
 }
@@ -4468,7 +4477,7 @@ const file_command_proto_rawDesc = "" +
 	"\aworkers\x18\x02 \x03(\rR\aworkers\";\n" +
 	"\aAbsence\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\aseconds\"\x9d\x06\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xb4\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -4498,7 +4507,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05maker\x18( \x01(\rR\x05maker\x12\x1d\n" +
 	"\n" +
 	"small_pool\x18) \x01(\bR\tsmallPool\x12\x17\n" +
-	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\x12\x14\n" +
+	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\x12\x15\n" +
+	"\x05panel\x18\xc0\f \x01(\rR\x05panel\x12\x14\n" +
 	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x184 \x01(\rR\x06lengthB\t\n" +

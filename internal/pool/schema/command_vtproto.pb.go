@@ -819,6 +819,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Maker = m.Maker
 	r.SmallPool = m.SmallPool
 	r.Owners = m.Owners
+	r.Panel = m.Panel
 	r.Batch = m.Batch
 	r.Offset = m.Offset
 	r.Length = m.Length
@@ -3456,6 +3457,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Panel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Panel))
+		i--
+		dAtA[i] = 0x64
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Trial {
 		i--
@@ -6998,6 +7006,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Trial {
 		n += 3
+	}
+	if m.Panel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Panel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11663,6 +11674,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21105,6 +21135,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

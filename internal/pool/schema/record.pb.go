@@ -5789,6 +5789,7 @@ type PageVote struct {
 	Maker         uint32 `protobuf:"varint,42,opt,name=maker,proto3" json:"maker,omitempty"`
 	SmallPool     bool   `protobuf:"varint,43,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
 	Owners        uint32 `protobuf:"varint,220,opt,name=owners,proto3" json:"owners,omitempty"`
+	Panel         uint32 `protobuf:"varint,1600,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5952,6 +5953,13 @@ func (x *PageVote) GetSmallPool() bool {
 func (x *PageVote) GetOwners() uint32 {
 	if x != nil {
 		return x.Owners
+	}
+	return 0
+}
+
+func (x *PageVote) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
 	}
 	return 0
 }
@@ -6560,7 +6568,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06length\x18\b \x01(\rR\x06length\x12\x1a\n" +
 	"\babridged\x18\t \x01(\bR\babridged\x12\x1a\n" +
 	"\buncrated\x18\n" +
-	" \x01(\bR\buncrated\"\xec\x03\n" +
+	" \x01(\bR\buncrated\"\x83\x04\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -6582,7 +6590,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05maker\x18* \x01(\rR\x05maker\x12\x1d\n" +
 	"\n" +
 	"small_pool\x18+ \x01(\bR\tsmallPool\x12\x17\n" +
-	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\"N\n" +
+	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\x12\x15\n" +
+	"\x05panel\x18\xc0\f \x01(\rR\x05panel\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +

@@ -1722,6 +1722,7 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Maker = m.Maker
 	r.SmallPool = m.SmallPool
 	r.Owners = m.Owners
+	r.Panel = m.Panel
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -7048,6 +7049,13 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Panel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Panel))
+		i--
+		dAtA[i] = 0x64
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Owners != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Owners))
 		i--
@@ -9365,6 +9373,9 @@ func (m *PageVote) SizeVT() (n int) {
 	}
 	if m.Owners != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Owners))
+	}
+	if m.Panel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Panel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23507,6 +23518,25 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Owners |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -37868,6 +37898,25 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Owners |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

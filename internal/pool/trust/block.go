@@ -35,6 +35,7 @@ type Block struct {
 	// budget is how much may be spent to find the second of only two voters, who with mixedPairs must be of another class.
 	mixedPairs                               bool
 	budget                                   int
+	seats                                    int
 	missing, missingOwners, missingVouched   int
 	needsClass, oneMaker, contested, vouched bool
 	// closable is the backers that a closing would rest on, or zero if none would help.
@@ -80,7 +81,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
-	b.engine = c.Engine
+	b.engine, b.seats = c.Engine, c.Seats
 	b.closable, b.closeAgainAt, b.soleBatch, b.firstBatch, b.voters = 0, 0, 0, 0, b.voters[:0]
 	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
 	b.lacksThird = counted.AwaitsThirdVote()

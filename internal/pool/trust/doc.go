@@ -7,6 +7,7 @@
 //   - No agent can answer without a ticket, and a ticket is issued only for a [Grant].
 //   - A grant that can confirm a vote comes only from [Draw.Sample] or [Draw.Search].
 //     Any other is for a machine of the scheduler's choice, and confirms nothing.
+//   - A seat on a panel comes only from [Block.DrawPanel], which is for one try at each shard. Package panel bounds its risk.
 //   - Every candidate that a draw finds is charged to its block, whether the scheduler takes it,
 //     passes it over or vetoes it. Its ticket carries the charge so far, and the log index of the draw.
 //   - [Referee.Stamp] copies those two from the ticket to the vote.

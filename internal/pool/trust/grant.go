@@ -25,7 +25,7 @@ func (g Grant) Machine() *Machine { return g.machine }
 
 // Counts reports whether the machine's vote would bring the block nearer to its quorum.
 func (g Grant) Counts() bool {
-	return g.purpose.Drawn >= g.block.firstIndex && g.triedOn() == g.block.engine
+	return (g.purpose.Drawn >= g.block.firstIndex || g.IsSeat()) && g.triedOn() == g.block.engine
 }
 
 // MakesPair reports whether that vote and the first would be enough.
@@ -114,8 +114,8 @@ type Circumstances struct {
 func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	m, job := p.machine, r.ledger.Job(p.job)
 	v.Worker, v.Job, v.Start, v.Level = uint32(m.id), p.job, p.span.Start, uint32(p.span.Level)
-	v.Probe = p.IsProbe()
-	if !v.Probe {
+	v.Probe, v.Panel = p.IsProbe(), uint32(p.purpose.Panel())
+	if !v.Probe && v.Panel == 0 {
 		v.Drawn, v.Spent = p.purpose.Drawn, uint32(p.purpose.Spent)
 	}
 	v.Engine, v.Trial = uint32(cmp.Or(quorum.Engine(p.purpose.Engine), m.engine)), p.purpose.Trial
@@ -175,7 +175,7 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	if !priced {
 		budget, left = int(v.GetBudget()), int(v.GetBudget())
 	}
-	if left == 0 || j.PairShare() < LeastPairShare {
+	if left == 0 || v.Panel > 0 || j.PairShare() < LeastPairShare {
 		return 0
 	}
 	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), j.roster.Size())

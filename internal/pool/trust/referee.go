@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/panel"
 )
 
 // A Referee holds what one leader knows of the fleet.
@@ -37,6 +38,7 @@ type Referee struct {
 	tickets *draw.Tickets
 	epoch   uint64
 	faults  draw.Faults
+	docket  panel.Docket
 	// raised is the screening job or the set whose assurance the last command raised, if any.
 	raised  uint64
 	watcher Watcher // nil, but in trials
@@ -60,6 +62,7 @@ func (r *Referee) Start() { r.startedAt = r.clock() }
 // Observe tells the referee of a command that the ledger has just applied, before anything else follows from it.
 func (r *Referee) Observe(outcome ledger.Outcome) {
 	r.raised = outcome.Raised
+	r.keepDocket(outcome.Changed)
 	if m := r.machine(outcome.Worker); m != nil {
 		r.noteVouched(m)
 		r.listInGroup(m)
