@@ -27,45 +27,22 @@ func (d *Dispatcher) weighPanels(w *work) (rule panel.Rule) {
 	return rule
 }
 
-// A first vote is raced by racers machines, each the fastest of raceTries that could start at once.
-const racers, raceTries = 4, 100
-
-// seatPanels cuts a job's next shards, and races each one's first vote. Until that ends, the job is offered to no agent.
+// seatPanels cuts a job's next shards, and gives each a panel. Until that ends, the job is offered to no agent.
 func (d *Dispatcher) seatPanels(w *work) {
-	d.weighPanels(w)
-	for left := max(leasesPerCall, leasesPerSecond*d.pace.stride); left > 0 && w.isOffered && w.trust.MayHavePanels(); left -= racers {
+	speedOf := func(m *trust.Machine) float64 {
+		if a := d.agentOf(m); max(a.busySlots, len(a.held))+len(a.owed) < a.Slots() && d.available(a) && d.mayTake(a, w) && a.hasMemoryFor(w) {
+			return a.SpeedNow()
+		}
+		return 0
+	}
+	rule := d.weighPanels(w)
+	for left := max(leasesPerCall, leasesPerSecond*d.pace.stride); left > 0 && w.isOffered && w.trust.MayHavePanels(); left -= float64(rule.Seats) {
 		t := d.cut(w, w.uncut.next(), 0)
-		t.Race()
-		for range racers {
-			var best *agent
-			for range raceTries {
-				a := d.agentOf(w.roster.Machines()[d.random.IntN(w.roster.Size())])
-				if d.speedAtOnce(a, t) > 0 && (best == nil || a.SpeedNow() > best.SpeedNow()) {
-					best = a
-				}
-			}
-			if best != nil {
-				d.owe(t.Assign(&best.Machine), t)
-			}
+		for _, seat := range t.DrawPanel(rule, speedOf) {
+			d.owe(seat, t)
 		}
 		d.supply(t)
 	}
-}
-
-// seatConfirmers is for a task that may just have had its raced first vote.
-func (d *Dispatcher) seatConfirmers(t *task) {
-	if t.IsRaced() && t.firstIndex != 0 {
-		for _, seat := range t.DrawPanel(panel.Confirmers, func(m *trust.Machine) float64 { return d.speedAtOnce(d.agentOf(m), t) }) {
-			d.owe(seat, t)
-		}
-	}
-}
-
-func (d *Dispatcher) speedAtOnce(a *agent, t *task) float64 {
-	if max(a.busySlots, len(a.held))+len(a.owed) < a.Slots() && a.MayVote() && d.canUse(a, t) && d.mayTake(a, t.work) && a.hasMemoryFor(t.work) {
-		return a.SpeedNow()
-	}
-	return 0
 }
 
 // awaitsPanel reports whether the seats that should answer in time can settle the task.

@@ -30,9 +30,6 @@ type Rule struct {
 // The wide one has faster machines to choose from, and takes more of them.
 var narrow, wide = Rule{Quorum: 7, Candidates: 48, Seats: 16}, Rule{Quorum: 12, Candidates: 140, Seats: 28}
 
-// Confirmers is the panel that follows a raced first vote. Colluders who claim to be fastest win that race, so it must be safe by itself.
-var Confirmers = Rule{Quorum: 5, Candidates: 22, Seats: 12}
-
 // A panel with fewer than leastSpare seats beyond its quorum would too often fail.
 const leastSpare = 3
 

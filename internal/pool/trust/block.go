@@ -42,7 +42,6 @@ type Block struct {
 	closable     int
 	closeAgainAt float64
 	waived       bool
-	raced        bool
 	// lacksThird says that a pair had settled it, in a job that has since been asked to seal.
 	lacksThird bool
 	// unproven says that the leading answer contradicts a seal, and has too few owners to dispute it.

@@ -39,34 +39,28 @@ func (j *Job) PanelRule(slots int) (_ panel.Rule, fits bool) {
 // The job has no more panels once one cannot be filled. Otherwise a fleet of few honest owners would fill only those that colluders had won.
 func (b *Block) DrawPanel(rule panel.Rule, speedOf func(*Machine) float64) (seats []Grant) {
 	j, r := b.job, b.job.referee
-	if !b.raced {
+	if !j.MayHavePanels() || b.span.Level > 0 || !j.licence.Use(b.span.Start) {
 		return nil
 	}
-	b.raced = false
 	odds := j.odds()
 	seated := panel.Draw(rule, r.random, j.roster.machines, func(m *Machine) (bid panel.Bid) {
 		r.samples++
 		if bid.Party = uint64(m.owner); odds.NeedsOutsider(m.batch) {
 			bid.Party = uint64(m.batch) << 32
 		}
-		if b.mayVote(m) && !b.HasHeard(m.owner) && r.ledger.Standing(m.Worker) == ledger.Trusted {
+		if b.mayVote(m) && r.ledger.Standing(m.Worker) == ledger.Trusted {
 			bid.Speed = speedOf(m)
 		}
 		return bid
 	})
+	if len(seated) == 0 {
+		j.EndPanels()
+	}
 	for _, m := range seated {
 		seats = append(seats, b.grant(m, draw.ToSit(rule.Quorum)))
 	}
 	return seats
 }
-
-// Race lets a block that has just been cut have a panel, once it has a first vote.
-func (b *Block) Race() {
-	b.raced = b.job.MayHavePanels() && b.span.Level == 0 && b.job.licence.Use(b.span.Start)
-}
-
-// IsRaced reports whether it has yet to draw that panel.
-func (b *Block) IsRaced() bool { return b.raced }
 
 // IsSeat reports whether the grant is for a seat on its block's panel.
 func (g Grant) IsSeat() bool { return g.purpose.Panel() > 0 }
