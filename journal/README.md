@@ -44,6 +44,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
 | | [pairs-only-where-they-pay](pairs-only-where-they-pay.md) | When is a quorum of two worth its risk? |
 | | [colluders-recounted](colluders-recounted.md) | Do quicker first votes or slower searches help liars? |
+| | [panels](panels.md) | How can a small job on an idle fleet be settled in one round, with no more risk? |
 | | [third-votes](third-votes.md) | How do idle machines find a pair's wrong seal, at no cost to other jobs? |
 | | [paired](paired.md) | How does a fleet of one class take two runs a shard, and seal later? |
 | | [second-engine](second-engine.md) | How is a miscompile that the whole fleet shares found, without a gain for colluders? |
