@@ -17,7 +17,7 @@ The figures are medians in mean shard times, with the worst job in brackets, fro
 | Target | 1.1 | 1.9 | 3.7 | |
 
 So two of the three targets are missed. The race loses because colluders win it: its confirmers must then be nearly as many as a whole panel, and start a round later.
-Its code is in the commit "Race the first vote, and then draw a panel of confirmers", which the next one removes. It was timed, and not tested under faults.
+Its code is in commit 8b22aa5a, which the next one removes. It was timed, and not tested under faults.
 
 On real processes, with 1,100 stand-ins and shards of 1 s, jobs of 10 and 60 shards took a median of 1.0 and 2.0 s, against 3.3 and 5.1 s on 0.7.0. That is one pool each, with seven jobs of a size.
 Their exports replayed, as did those of a job with large values and of one whose leader was killed while its panels sat.
