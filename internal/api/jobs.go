@@ -126,13 +126,21 @@ func stateOf(j *ledger.Job) client.State {
 
 // viewJob returns a job with its outlook: how long it will take, or what it waits for.
 func (s *server) viewJob(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
+	job := s.viewUntimed(l, groups, j, d, reader)
+	if job.State == client.Running && job.Waiting == "" {
+		if left, known := d.TimeLeft(j.ID()); known {
+			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
+		}
+	}
+	return job
+}
+
+// viewUntimed leaves out the time left. For one variant, that takes a look at all blocks of its sweep.
+func (s *server) viewUntimed(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
 	job := viewRecord(l, groups, j, reader)
 	switch job.State {
 	case client.Running:
 		job.Waiting = cmp.Or(s.node.Health().Hindrances[d.AsksForRoom(j.ID())], s.lostFiles(l, j), lostKeptFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j), d.Finishing(j.ID()))
-		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
-			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
-		}
 		if job.Progress() == 0 {
 			if underway := client.Underway(d.Underway(j.ID())); underway != (client.Underway{}) || job.Waiting == "" {
 				job.Underway = &underway

@@ -119,7 +119,7 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 		return
 	}
 	// A job comes after its sources, so the first is the one that others may be waiting for.
-	if row.Waiting = s.viewJob(l, l.Groups(), running[0], d, v.reader).Waiting; row.Waiting == "" && v.Paused == 0 {
+	if row.Waiting = s.viewUntimed(l, l.Groups(), running[0], d, v.reader).Waiting; row.Waiting == "" && v.Paused == 0 {
 		row.SecondsLeft = s.forecasts.of(d, v, running).Round(time.Millisecond).Seconds()
 		s.toldEnds.addTo(row, v)
 	}
@@ -195,7 +195,13 @@ func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *le
 		views := slices.Grow([]client.Job(nil), len(jobs))
 		for _, j := range jobs {
 			job := viewRecord(l, groups, j, reader)
-			if job.State == client.Running && outlooks < mostOutlooks {
+			switch {
+			case job.State != client.Running || outlooks >= mostOutlooks:
+			case j.Order().Abreast && row.SecondsLeft > 0: // they end together
+				if job, outlooks = s.viewUntimed(l, groups, j, d, reader), outlooks+1; job.Waiting == "" {
+					job.SecondsLeft = row.SecondsLeft
+				}
+			default:
 				job, outlooks = s.viewJob(l, groups, j, d, reader), outlooks+1
 			}
 			job.Log = ""
