@@ -39,6 +39,26 @@ The first form of the last rule let a job whose shards had all turned endless ke
 One more run of the second commit went to its end: every sweep could be stopped, and all 5,786 hashes were right. Its variants were still young, and the slowest had only 0.15 of the mean.
 The first row also left most of its maps undone. **The aim of about 110 µs is missed by far.** [What is left](where-the-time-goes.md#the-days-mix) is flat.
 
+A quarter `day` on lean stand-ins then ended 97.5% busy, with all 6,310 hashes right. Its slowest variant had only 0.61 of the mean, at about 100 shards each in blocks of 16. The full day on separate hosts had 0.89, before these changes.
+
+## On separate hosts
+
+Commit f5d93ca4 ran the mix twice, on coordinators of 8 cores with 50 ms to the fleet. No host's cores were full.
+
+| | Accepted shards a second | Offered ÷ accepted | Shards a vote | Votes a second | Small jobs' p99 |
+|---|---|---|---|---|---|
+| 40,000 agents, `--faster 12` | 35,200 | 6.9 | 17 to 21 | about 13,000 | 10.6 |
+| 120,000 agents, `--faster 6` | 23,400 | 15.7 | 46 to 50 | about 7,500 | 11.0 |
+
+The fleet was busy, and the leader's lock was held for most of the time, so blocks grew. We infer that they then came too late to count. A block of 20 takes an ordinary machine over four shard times, waits behind one or two others,
+and needs two such rounds. The measure ends at 35 shard times, in a pool that began empty. So this rate goes by the votes that the leader can count, at about ten shards each. Raising it needs a cheaper vote,
+or agents that get their next large block only when the last is nearly done. Neither is built.
+
+Two changes followed from those hosts' profiles, and have not been timed there.
+
+- To list a sweep worked out 17 forecasts, and each looked at all its blocks. That was over a fifth of the leader's lock while ten sweeps were watched. Variants now share their sweep's forecast.
+- In `field-maps`, coordinators added up two fifths of the voters' values beside six keepers, though their links were full of the sums that only they store. A coordinator's task now counts as up to four of a keeper's.
+
 ## What failed
 
 | Try | Outcome |
