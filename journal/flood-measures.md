@@ -26,6 +26,18 @@ The 1% is there because two terrains have their floods solved at different sizes
 
 The first version compared the water beside a levee with its crest. It gave Muncie's higher levee an assurance of 99% for the 200-year flood, which costs $33M with the levee and $35M without. The water comes by another way. New levees now also fail once their buildings lose half of what they would without them, and that figure is 30%. A separate bootstrap of 8,000 records, with the levee giving way at 115 years, is within 0.015 of its assurances at every period.
 
+Two faults showed in a trial by another model. A wall that the water went round in every flood halved no building's loss, so it had nobody to fail, and held 100% of the 1,000-year flood. It is now judged by the buildings that have most of its saving.
+
+And high assurances were too often wrong. The table is from 1,000 made-up records of 48 years for each river, with a levee that the true 100-year flood just tops. It gives how many in 100 were assured of 90%, 95% and 99%, which should be 10, 5 and 1.
+
+| Each refit is read as | Skew −0.475 | Skew 0 | Skew 0.3 | GEV, shape −0.1 |
+|---|---|---|---|---|
+| a river that might be the true one, as at first | 9, 6, 3 | 16, 10, 5 | 20, 13, 6 | 19, 14, 8 |
+| a record that misjudges the fit | 2, 0, 0 | 7, 1, 0 | 9, 2, 0 | 7, 1, 0 |
+| **both** | 6, 1, 0 | 12, 5, 0 | 13, 6, 0 | 13, 6, 0 |
+
+Scaling each refit's miss by its own deviation was no better than the first. Muncie's assurances above are by the first. The ranges of the losses still read the refits only in the first way.
+
 The levels are read from the kept floods while the buildings' are. The seven maps would have needed no plumbing, but they lie a factor of two apart in period, and the level bends just where a levee is topped. Fast mode's 80 floods are closest there. Full mode has only its 15 reference floods, in which all peaks are equally rare.
 
 ## Damage by return period
@@ -36,4 +48,4 @@ One map is priced as a flood that comes every year, which seals and verifies lik
 
 ## Other programs' curves
 
-Both files are turned into the study's own table, so one set of checks serves all three formats. Muncie's own HEC-FDA file gives the same average as the tables that were made from it, $3,378,606, and go-consequences' curves give $4,167,429. Neither file can say that the Corps' contents curves for houses are percentages of the structure's value. HEC-FDA's show it by a ratio of 100, and go-consequences' by their source. go-consequences' file has no ratios.
+Both files are turned into the study's own table, so one set of checks serves all three formats. Muncie's own HEC-FDA file gives the same average as the tables that were made from it, $3,378,606, and go-consequences' curves give $4,167,429. Neither file can say that the Corps' contents curves for houses are percentages of the structure's value. HEC-FDA's show it by a ratio of 100, and go-consequences' by their source, which for houses of three storeys says only "Based on 2story EGM". go-consequences' file has no ratios.

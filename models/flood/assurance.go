@@ -99,7 +99,11 @@ func (l loading) holds(rarity float64) float64 {
 	return 1 - l.Fragility.Chance(l.Sides[0].Crest+over)
 }
 
-// raritiesOf returns, for each of some periods, how rare the gauge's own fit takes each refit's flood of that period to be.
+// raritiesOf returns, for each of some periods, how rare the gauge's own fit may take the true flood of that period to be.
+//
+// Each refit is read both ways: as a river that might have given the record, and as a record that misjudges a river like the fit.
+// The first alone is too hopeful, since a record that has missed the large floods also has refits that lack them.
+// The second alone is too gloomy. See journal/flood-measures.md.
 func (r refits) raritiesOf(periods []int) [][]float64 {
 	rarities := func(chances []float64) (all []float64) {
 		for _, chance := range chances {
@@ -111,25 +115,43 @@ func (r refits) raritiesOf(periods []int) [][]float64 {
 	for _, chances := range r.chances {
 		refit := rarities(chances)
 		for i, period := range periods {
-			byPeriod[i] = append(byPeriod[i], onLine(refit, own, rarityOf(1/float64(period))))
+			rarity := rarityOf(1 / float64(period))
+			byPeriod[i] = append(byPeriod[i], onLine(refit, own, rarity), onLine(own, refit, rarity))
 		}
 	}
 	return byPeriod
 }
 
+// protectedBy takes the buildings' average losses without some levees and with them. It returns the rows of those whose loss they halve.
+// If those have under half of the saving, as when water soon comes round, it takes in those that are spared a quarter, and so on.
+func protectedBy(before, after []float64) (rows []int) {
+	savings, total := make([]float64, len(before)), 0.0
+	for row := range before {
+		savings[row] = max(-changeThatCounts(before[row], after[row]), 0)
+		total += savings[row]
+	}
+	for least, saved := 0.5, 0.0; 2*saved < total; least /= 2 {
+		rows, saved = nil, 0
+		for row, saving := range savings {
+			if saving > least*before[row] {
+				rows, saved = append(rows, row), saved+saving
+			}
+		}
+	}
+	return rows
+}
+
 // outflanking returns the rarity from which levees no longer protect their buildings, or infinity. A crest alone says too little:
 // Muncie's higher levee is not topped in 1,000 years, yet the town behind it floods by another way in 150.
 //
-// They protect the buildings whose average loss they halve, for as long as they halve what a flood costs those.
-func outflanking(with, without []solved, portfolio *damage.Portfolio) float64 {
-	before, after := roughAverages(without, portfolio), roughAverages(with, portfolio)
+// They protect those for as long as they halve what a flood costs them. If they have no buildings, nothing shows whether water comes round.
+func outflanking(with, without []solved, portfolio *damage.Portfolio) (rarity float64, known bool) {
+	protected := protectedBy(roughAverages(without, portfolio), roughAverages(with, portfolio))
 	protectedLosses := func(ladder []solved) (rarities, losses []float64) {
 		for _, flood := range ladder {
 			loss := 0.0
-			for row := range before {
-				if 2*after[row] < before[row] {
-					loss += roughBuildingLoss(flood.depths[1+row], row, portfolio)
-				}
+			for _, row := range protected {
+				loss += roughBuildingLoss(flood.depths[1+row], row, portfolio)
 			}
 			rarities, losses = append(rarities, rarityOf(flood.chance)), append(losses, loss)
 		}
@@ -143,10 +165,13 @@ func outflanking(with, without []solved, portfolio *damage.Portfolio) float64 {
 	}
 	for i := 1; i < len(margins); i++ {
 		if margins[i-1] < 0 && margins[i] >= 0 {
-			return onLine(margins[i-1:i+1], rarities[i-1:i+1], 0)
+			return onLine(margins[i-1:i+1], rarities[i-1:i+1], 0), true
 		}
 	}
-	return math.Inf(1)
+	if first := slices.IndexFunc(margins, func(margin float64) bool { return margin != 0 }); first >= 0 && slices.Min(margins) >= 0 {
+		return rarities[first], true // they halve no flood's loss
+	}
+	return math.Inf(1), protected != nil
 }
 
 // addLeveesHolding reads the floods that each scenario's years rest on. It must follow addDamages.
@@ -170,7 +195,10 @@ func (r *Results) addLeveesHolding(plan *Plan) {
 				for r.Study.Scenarios[without].HasLevees() {
 					without = r.Study.Scenarios[without].Against
 				}
-				loaded.outflanked = outflanking(ladderOf(i), ladderOf(without), s.priced)
+				var known bool
+				if loaded.outflanked, known = outflanking(ladderOf(i), ladderOf(without), s.priced); !known {
+					continue
+				}
 			}
 			s.Levees = append(s.Levees, loaded.inEachFlood(doubted))
 		}

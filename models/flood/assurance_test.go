@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -27,6 +28,35 @@ func TestALeveesAssuranceMatchesOneByHand(t *testing.T) {
 		"the 100-year chance": {floods[3].Chance, held}, "its assurance": {*floods[3].Assurance, (1 + held + 0) / 3},
 		"the 1,000-year chance": {floods[6].Chance, 0}, "its assurance too": {*floods[6].Assurance, held / 3},
 	})
+}
+
+// Each made-up record is of one river, whose true 100-year flood just tops the levee. So an assurance of 95% is wrong, and should be rare.
+func TestAHighAssuranceIsSeldomWrong(t *testing.T) {
+	t.Parallel()
+	const records, years = 400, 40
+	river := chance.Frequency{Family: chance.GEV, Location: 1000, Scale: 300, Shape: -0.1}
+	var over95, over99 int
+	for i, fit := range river.Refits(chance.Source{}, records, years) {
+		var ladder []solved
+		record, others := refits{chances: make([][]float64, 100)}, fit.Refits(chance.NewSource([32]byte{1, byte(i), byte(i >> 8)}), 100, years)
+		for score := -3.0; score <= 5; score += 0.25 {
+			mark, peak := chance.NormalAbove(score), fit.OfScore(score)
+			record.marks, ladder = append(record.marks, mark), append(ladder, solved{chance: mark, standing: standing{overCrests: []float64{peak - river.Flow(100)}}})
+			for j, refit := range others {
+				record.chances[j] = append(record.chances[j], refit.Exceedance(peak))
+			}
+		}
+		assurance := *newLoading(study.Levee{}, 0, ladder).inEachFlood(record.raritiesOf(headlinePeriods)).Floods[3].Assurance
+		if assurance >= 0.95 {
+			over95++
+		}
+		if assurance >= 0.99 {
+			over99++
+		}
+	}
+	if t.Log(over95, over99); over95 > records*9/100 || over99 > records*3/100 {
+		t.Errorf("of %d records, %d give an assurance of 95%%, and %d one of 99%%", records, over95, over99)
+	}
 }
 
 // levelsIn solves the flood of a period by itself, and returns the highest level beside a levee, and the level at each building.
@@ -120,9 +150,24 @@ func TestALeveeThatTheWaterGoesRoundDoesNotHold(t *testing.T) {
 		with = append(with, flood)
 	}
 	levee := newLoading(study.Levee{}, 0, with)
-	levee.outflanked = outflanking(with, without, portfolio)
+	levee.outflanked, _ = outflanking(with, without, portfolio)
 	checkFigures(t, 1e-6, map[string][2]float64{"its period": {math.Exp(levee.outflanked), math.Sqrt(100 * 1000)}})
-	if floods := levee.inEachFlood(nil).Floods; floods[4].Chance != 1 || floods[5].Chance != 0 || !math.IsInf(outflanking(without, without, portfolio), 1) {
+	if floods := levee.inEachFlood(nil).Floods; floods[4].Chance != 1 || floods[5].Chance != 0 {
 		t.Errorf("it holds with %+v", floods)
+	}
+	if rarity, known := outflanking(without, without, portfolio); known {
+		t.Errorf("a levee that spares no building is outflanked at the rarity %v", rarity)
+	}
+}
+
+func TestAWallThatStandsInEveryFloodHoldsNone(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 6").Replace("study.toml", "duration_hours = 3", "").
+		Append("study.toml", "\n[[scenario]]\nname = 'short'\nlevee = [{ line = [[300, 490], [1000, 490]], crest = 110 }]\n")
+	for _, flood := range run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[1].Levees[0].Floods {
+		if flood.Chance != 0 {
+			t.Errorf("it holds the %d-year flood, which goes round both its ends", flood.ReturnPeriod)
+		}
 	}
 }

@@ -54,7 +54,7 @@ func ReadConsequences(name string, text []byte, wanted func(kind string) bool) (
 				continue
 			}
 			percentOf := part
-			if part == "contents" && strings.HasPrefix(curve.Source, "EGM") { // the Economic Guidance Memoranda
+			if part == "contents" && strings.Contains(curve.Source, "EGM") { // the Economic Guidance Memoranda, or "Based on 2story EGM"
 				percentOf, t.Houses = "", append(t.Houses, strings.ToUpper(kind))
 			}
 			if err := curve.addTo(t.Curves, kind, part, percentOf); err != nil {

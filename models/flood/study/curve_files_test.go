@@ -107,6 +107,7 @@ func TestOtherProgramsCurvesSayWhatContentsAreWorth(t *testing.T) {
 		"its own value":          {withRatio("40"), 50_000},
 		"HEC-FDA's house":        {houses(unsaid(fdaCurves)), 100_000.25},
 		"go-consequences' house": {unsaid(memoranda), 100_000.25},
+		"a house based on those": {unsaid(strings.Replace(memoranda, "EGM damage functions", "HEC-FIA Depth Damage Curve (Based on 2story EGM)", 1)), 100_000.25},
 		"as the study file says": {withCurves(memoranda), 50_000},
 		"another curve":          {unsaid(consequencesCurves), 50_000},
 	} {
