@@ -16,7 +16,7 @@ import (
 func countingFloods(s *study.Study, floods *float64) Runner {
 	var mu sync.Mutex
 	return runnerFunc(func(ctx context.Context, job *Job) error {
-		if mu.Lock(); job.File.Contract.Args[0] != sim.Fast {
+		if mu.Lock(); job.task() != sim.Fast && job.task() != sim.Price {
 			*floods += float64(job.File.Contract.Shards) * NewTracker(s).shardWork(job)
 		}
 		mu.Unlock()

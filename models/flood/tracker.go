@@ -39,6 +39,7 @@ type Tracker struct {
 	begun         map[*Job]bool
 	done          map[*Job]float64 // shards
 	floods, years workRate         // the second is of fast mode's, which take no floods
+	pricing       workRate         // in years, of full mode's floods that are solved already
 	foretold      workload
 	floodsPerYear float64
 	likelyYears   float64
@@ -144,17 +145,20 @@ func (t *Tracker) Note(job *Job, shards uint64) {
 	if shards, known := t.done[job]; known {
 		before = shards
 	}
-	if job.task() == sim.Fast {
+	switch job.task() {
+	case sim.Fast:
 		rate = &t.years
+	case sim.Price:
+		rate = &t.pricing
 	}
 	t.begun[job], t.done[job] = true, max(done, before)
 	rate.add(t.now(), (max(done, before)-before)*t.shardWork(job))
 }
 
-// shardWork returns that of one of a job's shards: in floods, or in fast mode's years.
+// shardWork returns that of one of a job's shards: in floods, or in years that take no floods.
 func (t *Tracker) shardWork(job *Job) float64 {
 	switch job.task() {
-	case sim.Fast:
+	case sim.Fast, sim.Price:
 		return float64(job.number(1))
 	case sim.Solve:
 		return float64(job.number(1)) * costOfYear(t.floodsPerYear)
@@ -203,9 +207,32 @@ func (t *Tracker) Outlook() Outlook {
 	if pace := t.floods.pace(t.now(), share); pace > 0 {
 		seconds += floods / pace
 	}
+	if t.study.Mode == sim.Full {
+		pricing, isKnown := t.pricingSeconds()
+		// On one machine, pricing is nothing beside solving. A large pool solves so quickly that it may be much.
+		seconds, outlook.AtLeast = seconds+pricing, outlook.AtLeast || !isKnown && !local
+	}
 	const longest = 1e9 // seconds, which a Duration holds
 	outlook.Left = time.Duration(min(seconds, longest) * float64(time.Second))
 	return outlook
+}
+
+// pricingSeconds returns the time to price the rest of every scenario's years, which no flood's time foretells.
+func (t *Tracker) pricingSeconds() (_ float64, isKnown bool) {
+	pace := 0.0
+	if last := len(t.pricing) - 1; last >= 0 { // the time since then may have gone to another scenario's floods
+		pace = t.pricing.pace(t.pricing[last].at, latterHalf)
+	}
+	if pace == 0 {
+		return 0, false
+	}
+	years := float64(t.likelyYears * float64(len(t.study.Scenarios)))
+	for job, done := range t.done {
+		if job.task() == sim.Price {
+			years -= float64(done * t.shardWork(job))
+		}
+	}
+	return max(years, 0) / pace, true
 }
 
 const latterHalf = 0.5

@@ -75,6 +75,29 @@ func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
 	}
 }
 
+func TestTheTimeLeftOnAPoolCountsThePricing(t *testing.T) {
+	tracker, now := NewTracker(load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = sim.Full, 1000 })), time.Now()
+	tracker.Runner, tracker.now = new(Pool), func() time.Time { return now }
+	note := func(job *Job, shards ...uint64) Outlook {
+		for _, done := range shards {
+			now = now.Add(time.Minute)
+			tracker.Note(job, done)
+		}
+		outlook := tracker.Outlook()
+		outlook.Left = outlook.Left.Round(time.Second)
+		return outlook
+	}
+	solving := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: 1000, Args: []string{sim.Solve, "1"}}}}
+	pricing := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: 50, Args: []string{sim.Price, "20"}}}}
+	if got, want := note(solving, 0, 250, 500), (Outlook{Left: 2 * time.Minute, AtLeast: true}); got != want {
+		t.Errorf("while solving: %+v, want %+v", got, want)
+	}
+	note(solving, 750, 1000)
+	if got, want := note(pricing, 0, 10, 20), (Outlook{Left: 3 * time.Minute}); got != want {
+		t.Errorf("while pricing: %+v, want %+v", got, want)
+	}
+}
+
 func TestAStudysFloodsAreForetold(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
