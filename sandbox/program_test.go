@@ -268,6 +268,35 @@ func TestWazerosStackIsBounded(t *testing.T) {
 	}
 }
 
+// The stack ends in the middle of small frames, each of which calls the host, and at another byte in each shard. Odd shards then trap.
+func TestAHostCallAtTheEndOfAShallowStackChangesNothing(t *testing.T) {
+	tier.Long(t)
+	module := wat(t, command(`(memory 1)
+		(func $same (param i64) (result i64) (local.get 0))
+		(func $short (param $depth i32) (result i64)
+			(drop (call $yield))
+			(if (result i64) (local.get $depth) (then (i64.add (i64.const 3) (call $short (i32.sub (local.get $depth) (i32.const 1))))) (else (i64.const 0))))
+		(func $long (param $depth i32) (param $sum i64) (result i64)
+			(local.set $sum (if (result i64) (local.get $depth)
+				(then (call $long (i32.sub (local.get $depth) (i32.const 1)) (local.get $sum))) (else (call $short (i32.const 40000)))))`+
+		strings.Repeat(`(local.set $sum (i64.add (local.get $sum) (i64.and (call $same (local.get $sum)) (i64.const 1))))`, 200)+`
+			(local.get $sum))
+		(func $main (param $shard i32)
+			(call $answer (call $long (i32.add (i32.const 4000) (local.get $shard)) (i64.const 0)))
+			(if (i32.and (local.get $shard) (i32.const 1)) (then unreachable)))`))
+	admitted, _ := Admit(module)
+	inProcess := job{module: module}.load(t, Wazero)
+	isolated := isolate(t, Wazero, inProcess.contract, admitted, nil)
+	for shard := range uint64(6) {
+		var asked uint64
+		want, wantErr := inProcess.Run(t.Context(), shard, RunOptions{})
+		got, err := isolated.Run(t.Context(), shard, RunOptions{Room: func(bytes uint64) error { asked = bytes; return nil }})
+		if fmt.Sprint(got.Outputs, err) != fmt.Sprint(want.Outputs, wantErr) || (err != nil) != (shard%2 == 1) || asked == 0 {
+			t.Errorf("shard %d: got %v and %v after asking for %d bytes, want %v and %v", shard, got.Outputs, err, asked, want.Outputs, wantErr)
+		}
+	}
+}
+
 // The load-time shortcuts need locals of their own, and must not take a function past the engine's limit.
 func TestShortcutsKeepTheBitsAndGiveWayAtTheLimitOnLocals(t *testing.T) {
 	for _, locals := range []int{1, 49_998} {

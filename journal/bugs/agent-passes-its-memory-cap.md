@@ -10,7 +10,7 @@
 
 The compiler's limit is a constant, and wazero does not say when that stack grows. So each call is handed a stack that is already too long to be doubled, of which only the last 8 MiB are memory. The depth limit allows 6.4 MB of ordinary frames, so only a kernel whose frames wazero inflates runs twice.
 
-**Cost.** It sets three private fields of wazero's, by reflection. A version that renames one fails every test of that engine in a child process.
+**Cost.** It sets three private fields of wazero's, by reflection. A version that renames one fails `TestWazerosStackIsBounded`. A review found that it crashed every run where wazero cannot compile and interprets unasked, as when no memory may be executable. That is mended, but a deep shard there books only the compiler's 200 MiB.
 
 **What failed.** A limit of 32 MiB on the child's Go heap should give outgrown stacks back sooner. The scenario's agent still peaked at 329 MiB, against 339 without it. A lower limit on depth for a first run was weighed too. But a frame's size on wazero does not follow from the units that the limit counts, so it would stop ordinary kernels and miss the largest frames.
 

@@ -31,7 +31,10 @@ func SetShallowStacks(shallow bool) {
 
 // boundStack is for a function that has yet to be called.
 func (m *wazeroMachine) boundStack(function api.Function) error {
-	if !stacksAreShallow || m.kernel.interpreted {
+	// wazero also interprets unasked, where it cannot compile. Only the compiler's calls have this field.
+	call := reflect.ValueOf(function).Elem()
+	compiled := call.FieldByName("execCtx")
+	if !stacksAreShallow || !compiled.IsValid() {
 		return nil
 	}
 	if m.stack == nil {
@@ -42,10 +45,10 @@ func (m *wazeroMachine) boundStack(function api.Function) error {
 		m.stack = stack
 	}
 	const alignment = 16
-	call, bottom := reflect.ValueOf(function).Elem(), unsafe.Pointer(&m.stack[0])
+	bottom := unsafe.Pointer(&m.stack[0])
 	setPrivate(call, "stack", unsafe.Slice((*byte)(unsafe.Add(bottom, shallowStackBytes-wazeroStackAddresses)), wazeroStackAddresses))
 	setPrivate(call, "stackTop", uintptr(bottom)+shallowStackBytes-alignment)
-	setPrivate(call.FieldByName("execCtx"), "stackBottomPtr", &m.stack[0])
+	setPrivate(compiled, "stackBottomPtr", &m.stack[0])
 	return nil
 }
 
