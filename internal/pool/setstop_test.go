@@ -291,3 +291,26 @@ func TestASweepsStopGoesByWhatAFailedExtensionHasKept(t *testing.T) {
 	r.does(r.stopAll(0))
 	r.stands("1 running 12/12, 2 running 12/12")
 }
+
+func TestAVariantWhoseExtensionsAreAllCancelledIsAgainItsBase(t *testing.T) {
+	for name, end := range map[string]func(r *setRig, older, newer uint64){
+		"the newer first": func(r *setRig, older, newer uint64) { r.does(r.cancel(newer)); r.does(r.cancel(older)) },
+		"the older first": func(r *setRig, older, newer uint64) { r.does(r.cancel(older)); r.does(r.cancel(newer)) },
+		"the whole sweep": func(r *setRig, _, _ uint64) { r.does(r.cancel(r.set)) },
+		"after a stop":    func(r *setRig, _, _ uint64) { r.does(r.stopAll(8)); r.does(r.cancel(r.set)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, first, second := sealedSweep(t)
+			older := r.add("1", "a", 100, extending(first))
+			r.compute(older, 12, "right")
+			r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
+			newer := r.add("1", "a", 200, extending(first))
+			end(r, older, newer)
+			r.does(r.cancel(r.set))
+			r.stands("1 sealed 4/4, 2 sealed 4/4")
+			r.does(r.remove(older))
+			r.does(r.remove(newer))
+			r.stands("1 sealed 4/4, 2 sealed 4/4")
+		})
+	}
+}

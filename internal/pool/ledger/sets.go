@@ -211,19 +211,28 @@ func (book *jobBook) takePlace(j *Job) {
 }
 
 // givePlaceBack is for a job that its analyst has just cancelled. If it extends a variant, that is again what it was before.
+// Extensions that were cancelled while they were not current, as by a stop, are passed over too.
 func (book *jobBook) givePlaceBack(j *Job) {
 	s, place := book.SetOf(j), j.record.Order.Place
 	if s == nil || s.record.Kind != schema.SetKind_SET_KIND_SWEEP || book.RulesVersion() < largeSweepRules || j.record.Order.Extends == 0 || s.holderOf(place) != j {
 		return
 	}
-	heir := s.holderAmong(place, func(other *Job) bool { return other != j })
+	isCancelledExtension := func(other *Job) bool {
+		return other.record.State == schema.State_STATE_CANCELLED && other.record.Order.Extends != 0
+	}
+	heir := s.holderAmong(place, func(other *Job) bool { return !isCancelledExtension(other) })
 	if heir == nil || !heir.isLive() {
 		return
 	}
 	book.holdProgress(j)
 	book.noteSetChange(s)
-	j.record.PlacedAt, s.totals = 0, nil
-	book.saveJob(j)
+	s.totals = nil
+	for _, other := range s.places[place] {
+		if isCancelledExtension(other) && other.record.PlacedAt >= heir.record.PlacedAt {
+			other.record.PlacedAt = 0
+			book.saveJob(other)
+		}
+	}
 	if heir.Done() < heir.contract.Shards {
 		book.noteWork(heir, false)
 	}
