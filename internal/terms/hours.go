@@ -66,27 +66,39 @@ func (h Hours) String() string {
 func (h Hours) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 
 var (
-	plainHours = strings.NewReplacer("–", "-", "to", "-", ".", ":", "always", "", "allday", "0-24",
+	plainHours = strings.NewReplacer("–", "-", "to", "-", ".", ":", "always", "0-24", "allday", "0-24",
 		"weekdays", "mon-fri", "weekends", "sat-sun", "weekend", "sat-sun", "daily", "mon-sun")
 	daysAndTimes = regexp.MustCompile(`^(?:([a-z]+)(?:-([a-z]+))?:?)?(.*)$`)
 )
 
 // UnmarshalText reads spans such as "22:00-07:00", "12-13, 18-8", "9pm to 7am" or "Mon-Fri 18-8, Sat-Sun".
 func (h *Hours) UnmarshalText(text []byte) error {
-	plain := plainHours.Replace(strings.Join(strings.Fields(strings.ToLower(string(text))), ""))
+	plain := strings.Join(strings.Fields(strings.ToLower(string(text))), "")
+	if plain == "" || plain == "always" {
+		h.spans = nil
+		return nil
+	}
+	plain = plainHours.Replace(plain)
+	errNoHours := fmt.Errorf("%.60q is not hours such as 22:00-07:00, 9pm-7am or \"Mon-Fri 18-8, Sat-Sun\"", text)
 	var spans []span
 	var hadBareDays bool
 	for part := range strings.FieldsFuncSeq(plain, func(r rune) bool { return r == ',' || r == ';' }) {
 		words := daysAndTimes.FindStringSubmatch(part)
 		s, ok := parseSpan(words[1], words[2], words[3])
 		if !ok {
-			return fmt.Errorf("%.60q is not hours such as 22:00-07:00, 9pm-7am or \"Mon-Fri 18-8, Sat-Sun\"", text)
+			return errNoHours
+		}
+		if s.days > 0 && strings.HasPrefix(words[3], "24") {
+			return fmt.Errorf("%.60q can be read in two ways: write the midnight that begins a day as 0", text)
 		}
 		// "Mon, Wed 9-17" may mean all of Monday or not, and "Mon 9-12, 13-17" each afternoon or only Monday's.
 		if hadBareDays && words[3] != "" || len(spans) > 0 && (spans[0].days == 0) != (s.days == 0) {
 			return fmt.Errorf("%.60q can be read in two ways: give each part its days and its times, as in \"Sat-Sun all day, Mon-Fri 18-8\"", text)
 		}
 		spans, hadBareDays = append(spans, s), hadBareDays || words[3] == ""
+	}
+	if len(spans) == 0 {
+		return errNoHours
 	}
 	h.spans = spans
 	return nil

@@ -30,12 +30,15 @@ func (s Size) MarshalText() ([]byte, error) {
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (s *Size) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if err != nil || 0 < size && size < smallestSize || bytes.ContainsRune(text, ',') {
+	if err != nil || !isZero(text) && size < smallestSize || bytes.ContainsRune(text, ',') {
 		return fmt.Errorf("%.40q is not a size such as 500MiB or 1.5GiB", text)
 	}
 	s.Bytes = size
 	return nil
 }
+
+// isZero goes by the digits, since a fraction such as 0.5 with no unit rounds to no bytes, which would lift the cap.
+func isZero(text []byte) bool { return !bytes.ContainsAny(text, "123456789") }
 
 // Rate is a cap on the bytes that move in a second. Zero is none.
 type Rate struct{ Bytes uint64 }
@@ -68,9 +71,9 @@ func (r *Rate) UnmarshalText(text []byte) error {
 	}
 	rate, err := humanize.ParseBytes(amount)
 	switch {
-	case err != nil || rate > fastestRate || strings.Contains(amount, ",") || rate > 0 && !strings.HasSuffix(amount, "B"):
+	case err != nil || rate > fastestRate || strings.Contains(amount, ",") || !isZero(text) && !strings.HasSuffix(amount, "B"):
 		return fmt.Errorf("%.40q is not a rate such as 500KiB/s, 2MB/s or 10Mbit/s", text)
-	case rate > 0 && rate/perByte < slowestRate:
+	case !isZero(text) && rate/perByte < slowestRate:
 		return fmt.Errorf("%.40q is too slow to work with: the least rate is 500kbit/s", text)
 	}
 	r.Bytes = rate / perByte

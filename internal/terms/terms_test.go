@@ -89,3 +89,14 @@ func FuzzAnOfficesTermsReachItsMachinesWhole(f *testing.F) {
 		}
 	})
 }
+
+func TestASlipOfTheHandLiftsNoLimit(t *testing.T) {
+	for _, slip := range []string{
+		`{"rate":"0.5"}`, `{"rate":"0.5B/s"}`, `{"memory":"0.5"}`, `{"traffic":".9"}`, `{"hours":","}`, `{"hours":"always, Sat"}`, `{"hours":"Mon 24-8"}`,
+	} {
+		var got Terms
+		if err := got.Merge(slip); err == nil {
+			t.Errorf("%s is taken for %s", slip, got.Encode())
+		}
+	}
+}
