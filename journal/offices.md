@@ -20,6 +20,8 @@ An agent that meets a term which it does not know rests. One of 0.7.0 knows none
 
 A restore ends the account's token, but not its terms. Ending those would set every desktop working in office hours.
 
+At first agents followed the backup's terms, which silently lifted any later pause, or all terms if the backup was older than the account. Now the Welcome says whether the office has set its terms in this epoch. Until it has, an agent also keeps those that it had. Pausing the office at each restore would have cost the pool most of its fleet, and letting the later date win would have let one wrong clock fix the terms for good.
+
 ## Why it rests, and when it was seen
 
 The reason rides in the frame that already tells of a machine's slots, and so costs nothing while it stays the same. Only an office's machines send it.

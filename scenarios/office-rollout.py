@@ -1,5 +1,5 @@
 """An office rolls the agent out, as docs/offices.md says, and one of its machines still has 0.7.0's. Its administrator changes their terms.
-Those must reach each machine within a minute, hold through a new leader and a restart with no pool, and reach the old agent once it has updated itself."""
+Those must reach each machine within a minute, hold through a new leader, a restart with no pool and a restore, and reach the old agent once it has updated itself."""
 import functools
 import http.server
 import platform
@@ -94,6 +94,8 @@ start(former)
 need(all_up(3), "the pool did not become whole again")
 
 operator.must("backup", "pool.backup")
+office.insist("office", "pause")
+expect("a pause", *[("resting", "kept", "by its office's terms, paused")] * 3)
 kill("desk1", "desk2")
 stop(*THREE)
 (WORK / "desk1/status.json").unlink()
@@ -110,5 +112,8 @@ need(all_up(3), "the restored pool did not start")
 if (answer := office.request("GET", "/office/terms"))[0] != 401:
     verdict(False, f"the office's token outlasted a restore: {answer}")
 operator.insist("account", "reissue", POOL)
-expect("a restore", OUTSIDE, OUTSIDE, ("offline", "", ""))
+STILL_PAUSED, OFFLINE = ("resting", "kept", "by its office's terms from before a restore, paused"), ("offline", "", "")
+expect("a restore from before the pause", STILL_PAUSED, STILL_PAUSED, OFFLINE)
+office.must("office", "resume")
+expect("the office's word after a restore", OUTSIDE, OUTSIDE, OFFLINE)
 verdict(True, f"a change of terms reached every machine in {changed_in:.1f} s")

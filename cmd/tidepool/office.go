@@ -51,7 +51,7 @@ func writeMachines(w io.Writer, page client.MachinePage) {
 	})
 	fmt.Fprintf(w, "\n%s\n", cmp.Or(tally(states), "No machine has joined yet."))
 	if tooOld > 0 {
-		fmt.Fprintf(w, "Agents that are too old to know the office's terms: %s. They keep only their own until they are updated.\n", count(tooOld))
+		fmt.Fprintf(w, "Machines whose agent or gateway is too old to report on the office's terms: %s. An old agent keeps only its own until it is updated.\n", count(tooOld))
 	}
 }
 

@@ -38,7 +38,7 @@ func TestAnOfficeSeesOnlyItsOwnMachinesAndANewLeaderKnowsWhenTheyLeft(t *testing
 		return func() bool { return strings.Count(fmt.Sprint(list()), string(state)) == 5 }
 	}
 	pooltest.Eventually(t, "all were connected", allAre(client.MachineAvailable))
-	if text := office.run("office", "machines"); len(list()) != 5 || !strings.Contains(text, "too old to know the office's terms: 5") {
+	if text := office.run("office", "machines"); len(list()) != 5 || !strings.Contains(text, "too old to report on the office's terms: 5") {
 		t.Errorf("stand-ins say nothing of terms, and are listed as:\n%s", text)
 	}
 

@@ -117,12 +117,12 @@ func poolCapacity(capacity *wire.Capacity) dispatch.Capacity {
 }
 
 func (t *sessionTable) welcome(s *session) {
-	w, frame := s.worker, s.frame()
+	w, frame, office := s.worker, s.frame(), t.ledger.OfficeOf(s.worker)
 	frame.Welcome = &wire.Welcome{
 		VoteKey: frame.Welcome.GetVoteKey(), // that of one which is yet to be sent
 		Worker:  w.Number(), Owner: w.OwnerName(), Standing: string(t.ledger.Standing(w)),
 		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: cmp.Or(t.ledger.Pool().HeartbeatMs, uint32(DefaultHeartbeat.Milliseconds())),
-		BusyHeartbeatMs: t.busyHeartbeatMs(), OfficeTerms: t.ledger.OfficeOf(w).GetTerms(),
+		BusyHeartbeatMs: t.busyHeartbeatMs(), OfficeTerms: office.GetTerms(), OfficeTermsLatest: t.ledger.HasLatestTerms(office),
 	}
 }
 

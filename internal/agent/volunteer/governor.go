@@ -124,12 +124,14 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 		MemoryBytes: min(stricter(cmp.Or(s.Memory.Bytes, g.machine.memoryBytes/2), office.Memory.Bytes), g.machine.memoryBytes, max(g.roomInMemory(), leastCapBytes)),
 		DiskBytes:   min(stricter(cmp.Or(s.Disk.Bytes, defaultDiskBytes), office.Disk.Bytes), g.machine.disk.room()),
 		TrafficUsed: g.traffic.reaches(g.trafficBytes(s)),
-		TermsDigest: terms.Digest(office.encoded),
+		TermsDigest: terms.Digest(office.sent.OfficeTerms),
 	}}
 	s.Traffic.Bytes = s.trafficBytes()
-	switch byOffice, byUser := g.causeIn(office.Terms, now), g.causeIn(s.Terms, now); {
+	switch byForgotten, byOffice, byUser := g.causeIn(office.forgotten, now), g.causeIn(office.Terms, now), g.causeIn(s.Terms, now); {
 	case office.err != nil:
 		g.rest(&d, cause{why: office.err.Error()})
+	case byForgotten.why != "":
+		g.rest(&d, cause{why: "by its office's terms from before a restore, " + byForgotten.why})
 	case byOffice.why != "":
 		g.rest(&d, cause{why: "by its office's terms, " + byOffice.why})
 	case byUser.why != "":
@@ -150,7 +152,7 @@ type cause struct{ why, remedy string }
 // rest tells the pool why only for an office, since that says something of the machine's user.
 func (g *governor) rest(d *decision, c cause) {
 	d.capacity.Slots, d.resting = 0, c.why+c.remedy
-	if g.office.encoded != "" {
+	if g.office.sent != (sentTerms{}) {
 		d.capacity.Resting = c.why
 	}
 }

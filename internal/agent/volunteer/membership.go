@@ -44,8 +44,7 @@ type membership struct {
 	Invitation []byte `json:"invitation,omitempty"`
 	// Proof then takes its place. It admits this key alone.
 	Proof *wire.InvitationProof `json:"proof,omitempty"`
-	// OfficeTerms are those of the last Welcome.
-	OfficeTerms string `json:"office_terms,omitempty"`
+	sentTerms
 }
 
 func (h Home) errNotJoined() error {
@@ -206,7 +205,7 @@ func (h Home) noteEnrolled(formerOwner string, welcome *wire.Welcome) error {
 		if mark := (pki.Invite{Secret: m.Invitation}).PoolMark(); m.Pool == nil && formerOwner != owner {
 			m.Pool = mark
 		}
-		m.Invitation, m.OfficeTerms = nil, welcome.OfficeTerms
+		m.Invitation, m.sentTerms = nil, m.after(welcome, formerOwner)
 	})
 }
 

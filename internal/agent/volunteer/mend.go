@@ -29,8 +29,8 @@ func (d *daemon) mend() error {
 		}
 	} else if err == nil {
 		d.membership = m // its pin moves with the pool's keys
-		if d.membership.OfficeTerms = d.governor.office.encoded; m.OfficeTerms != d.membership.OfficeTerms {
-			if err := d.home.editMembership(func(m *membership) { m.OfficeTerms = d.membership.OfficeTerms }); err != nil {
+		if d.membership.sentTerms = d.governor.office.sent; m.sentTerms != d.membership.sentTerms {
+			if err := d.home.editMembership(func(m *membership) { m.sentTerms = d.membership.sentTerms }); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/terms"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 func TestNeitherAUserNorAnOfficeCanLoosenTheOthersTerms(t *testing.T) {
@@ -34,7 +35,7 @@ func TestNeitherAUserNorAnOfficeCanLoosenTheOthersTerms(t *testing.T) {
 			cores: 8, memoryBytes: 8 << 30, power: powerReading{onBattery: random.IntN(2) == 0}, othersPercent: 100 * random.Float64(), idle: time.Duration(random.Int64N(int64(time.Hour))),
 		})
 		alone, asOffice := g.decide(own, now), g.decide(Settings{Terms: office}, now)
-		g.office = readOfficeTerms(office.Encode())
+		g.office = readOfficeTerms([]sentTerms{{OfficeTerms: office.Encode()}, {ForgottenTerms: office.Encode()}}[random.IntN(2)])
 		both := g.decide(own, now)
 		offer, works := both.capacity, both.capacity.Slots > 0
 		isStrict := works == (alone.capacity.Slots > 0 && asOffice.capacity.Slots > 0) && (!works || within(uint64(offer.Slots), uint64(office.Cores))) &&
@@ -56,8 +57,33 @@ func TestNeitherAUserNorAnOfficeCanLoosenTheOthersTerms(t *testing.T) {
 
 func TestAnAgentRestsUnderTermsThatItCannotKeep(t *testing.T) {
 	const newer = `{"cores":1,"top_celsius":70}`
-	g := governor{machine: reading{cores: 1}, office: readOfficeTerms(newer)}
+	g := governor{machine: reading{cores: 1}, office: readOfficeTerms(sentTerms{OfficeTerms: newer})}
 	if offer := g.decide(Settings{}, time.Time{}).capacity; offer.Slots > 0 || !strings.Contains(offer.Resting, "newer agent") || offer.TermsDigest != terms.Digest(newer) {
 		t.Errorf("it offers %+v", offer)
+	}
+}
+
+func TestOnlyItsOfficeLiftsTermsThatThePoolHasLost(t *testing.T) {
+	const paused, oneCore, free = `{"paused":true}`, `{"cores":1}`, `{}`
+	var sent sentTerms
+	for _, step := range []struct {
+		what, owner, terms string
+		latest             bool
+		slots              int
+	}{
+		{"a new account", "hall", free, false, 8},
+		{"a pause", "hall", paused, true, 0},
+		{"a restore", "hall", oneCore, false, 0},
+		{"the office's word", "hall", oneCore, true, 1},
+		{"a restore from before the account", "hall", "", false, 1},
+		{"the account made again", "hall", free, false, 1},
+		{"a restore to stricter terms", "hall", paused, false, 0},
+		{"another owner", "depot", "", false, 8},
+	} {
+		sent = sent.after(&wire.Welcome{Owner: step.owner, OfficeTerms: step.terms, OfficeTermsLatest: step.latest}, "hall")
+		g := governor{machine: reading{cores: 8}, office: readOfficeTerms(sent)}
+		if got := g.decide(Settings{}, time.Time{}); got.capacity.Slots != step.slots {
+			t.Errorf("after %s it decides %+v", step.what, got)
+		}
 	}
 }

@@ -13,6 +13,11 @@ func (book *accountBook) OfficeOf(w *Worker) *schema.Account {
 	return book.offices[foldOwnerName(w.OwnerName())]
 }
 
+// HasLatestTerms reports whether an office, which may be nil, has set its terms since the pool can last have lost a change of them.
+func (l *Ledger) HasLatestTerms(office *schema.Account) bool {
+	return office.GetTermsSetBeforeEpoch() == l.pool.Epoch+1 && !l.pool.Restoring && l.pool.Halted == ""
+}
+
 // HasOffices reports whether any account is an office's.
 func (book *accountBook) HasOffices() bool { return len(book.offices) > 0 }
 
@@ -31,7 +36,7 @@ func (l *Ledger) putAnyAccount(account *schema.Account) error {
 	case old != nil && old.Name != account.Name:
 		return refuse("the machines of %q have the office account %q: `tidepool account token` gives it a new token", account.Owner, old.Name)
 	case old != nil:
-		account.Terms = old.Terms
+		account.Terms, account.TermsSetBeforeEpoch = old.Terms, old.TermsSetBeforeEpoch
 	}
 	err := l.putAccount(account)
 	if err == nil && old == nil {
@@ -45,8 +50,8 @@ func (l *Ledger) setTerms(name, terms string) error {
 	if account.GetRole() != schema.Role_ROLE_OFFICE {
 		return refuse("%q is not an office's account", name)
 	}
-	if account.Terms != terms {
-		account.Terms = terms
+	if account.Terms != terms || !l.HasLatestTerms(account) {
+		account.Terms, account.TermsSetBeforeEpoch = terms, l.pool.Epoch+1
 		l.save(nameKey(accountKind, name), account)
 		l.announceTerms(account)
 	}

@@ -28,9 +28,16 @@ func TestAnOfficesTermsChangeOnlyAtItsOwnWord(t *testing.T) {
 		t.Error("an owner got two offices, or an analyst became one")
 	}
 	r.must("operator", put("hall", "county hall")) // an operator's edit, of a copy from before the change
+	if !r.HasLatestTerms(r.Account("hall")) || r.HasLatestTerms(nil) {
+		t.Error("the office's own word is not the latest")
+	}
 	r.must("", &schema.Command{Op: &schema.Command_EndRights{EndRights: &schema.Account{Name: "restore", Role: schema.Role_ROLE_OPERATOR, TokenHash: keyOf("restore")}}})
 	if office := r.OfficeOf(r.Worker(desk)); office.GetTerms() != "second" || !office.Lapsed || r.AccountByToken(contract.Hash(keyOf("hall"))) != nil {
 		t.Errorf("after a restore the office is %v", office)
+	}
+	r.must("", &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: keyOf("secret")}})
+	if r.HasLatestTerms(r.Account("hall")) || !r.must("hall", set).AgentTerms || !r.HasLatestTerms(r.Account("hall")) {
+		t.Error("after a restore, the terms must be in doubt until the office sets them, even to the same")
 	}
 	if office := r.OfficeOf(r.Worker(stranger)); office != nil {
 		t.Errorf("another owner's machine has the office %v", office)

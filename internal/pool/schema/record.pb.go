@@ -948,10 +948,12 @@ type Account struct {
 	// It has no token because the pool has lost writes, and not because an operator revoked it.
 	Lapsed bool `protobuf:"varint,841,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	// An office's: whose machines it has, and their terms as package terms encodes them.
-	Owner         string `protobuf:"bytes,1650,opt,name=owner,proto3" json:"owner,omitempty"`
-	Terms         string `protobuf:"bytes,1651,opt,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner string `protobuf:"bytes,1650,opt,name=owner,proto3" json:"owner,omitempty"`
+	Terms string `protobuf:"bytes,1651,opt,name=terms,proto3" json:"terms,omitempty"`
+	// One more than the epoch in which the office last set them, or zero if it never has.
+	TermsSetBeforeEpoch uint64 `protobuf:"varint,1652,opt,name=terms_set_before_epoch,json=termsSetBeforeEpoch,proto3" json:"terms_set_before_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1066,6 +1068,13 @@ func (x *Account) GetTerms() string {
 		return x.Terms
 	}
 	return ""
+}
+
+func (x *Account) GetTermsSetBeforeEpoch() uint64 {
+	if x != nil {
+		return x.TermsSetBeforeEpoch
+	}
+	return 0
 }
 
 // When a key made the first and the last of some seals. All is text as they have it, which sorts by time.
@@ -6101,7 +6110,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
 	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xe0\x02\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\x96\x03\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -6118,7 +6127,8 @@ const file_record_proto_rawDesc = "" +
 	"tokenEpoch\x12\x17\n" +
 	"\x06lapsed\x18\xc9\x06 \x01(\bR\x06lapsed\x12\x15\n" +
 	"\x05owner\x18\xf2\f \x01(\tR\x05owner\x12\x15\n" +
-	"\x05terms\x18\xf3\f \x01(\tR\x05terms\"G\n" +
+	"\x05terms\x18\xf3\f \x01(\tR\x05terms\x124\n" +
+	"\x16terms_set_before_epoch\x18\xf4\f \x01(\x04R\x13termsSetBeforeEpoch\"G\n" +
 	"\tSealDates\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +

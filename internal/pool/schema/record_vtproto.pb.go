@@ -233,6 +233,7 @@ func (m *Account) CloneVT() *Account {
 	r.Lapsed = m.Lapsed
 	r.Owner = m.Owner
 	r.Terms = m.Terms
+	r.TermsSetBeforeEpoch = m.TermsSetBeforeEpoch
 	if rhs := m.TokenHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2432,6 +2433,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermsSetBeforeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermsSetBeforeEpoch))
+		i--
+		dAtA[i] = 0x67
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Terms) > 0 {
 		i -= len(m.Terms)
@@ -7569,6 +7577,9 @@ func (m *Account) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TermsSetBeforeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermsSetBeforeEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11519,6 +11530,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Terms = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1652:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermsSetBeforeEpoch", wireType)
+			}
+			m.TermsSetBeforeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermsSetBeforeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25848,6 +25878,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Terms = stringValue
 			iNdEx = postIndex
+		case 1652:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermsSetBeforeEpoch", wireType)
+			}
+			m.TermsSetBeforeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermsSetBeforeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
