@@ -141,6 +141,24 @@ We found three causes, and mended none.
 - **Newcomers need more votes.** With the fixed budget, a shard took 2.0 votes when calm, and 2.3 under the load.
 - **The load ends in silence.** Two thirds of the fleet vanish without closing their sockets, and are drawn as confirmers until their heartbeats run out, 30 s later. The votes come back within five seconds, but their blocks stay open, so the rate was back in time in only one run. To doubt an overdue agent sooner did not help.
 
+`TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet` meets its bounds on only 8 of 12 seeds, and which those are changes with unrelated rules. Its queue grows for two minutes though the budget is spent, and we did not find why.
+The second ceiling raised that to 11 seeds. Holding back probes, probation or confirmations while the gate is shut gave 8 or 9, as did a meter that allows for less drift. None of these mended the test's own seed.
+
+## Changes held votes up in the log
+
+With too many submissions, a vote took 2 to 9 s to commit, since up to 512 changes stood in the log before it. Only 32 do now, and the rest wait outside it.
+A profile then had a fifth of the leader's time in signs of life. Each took the log's lock to ask for its status, so those of one round now share one.
+
+These are three runs each of `tidelab bench overload --of submissions --agents 1000 --for 20s --server-cores 2`. The load goes by each run's own limit, which was 72 to 201 jobs a second, and reached only 1.5 to 3 times that.
+
+| | Accepted under the load ÷ calm | Jobs made under the load ÷ the limit |
+|---|---|---|
+| Before | 0.50, 0.44 and 0.49 | 0.56, 0.58 and 0.59 |
+| 32 in the log | 0.91, 0.85 and 0.86 | 0.60, 0.37 and 0.39 |
+| And a shared status | 0.90, 0.80 and 0.74 | 0.26, 0.29 and 0.20 |
+
+The rate was back within a second in all nine. The shared status shows no gain here: its runs found higher limits, and so had more load. Fewer jobs are made, and another fifth of the leader's time goes to the callers' handshakes.
+
 ## Twenty minutes of waiters
 
 A coordinator's memory had risen from 587 to 734 MiB in such a run. We took heap profiles during `tidelab bench overload --of waiters --agents 300 --for 20m`.
