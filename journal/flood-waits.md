@@ -79,7 +79,7 @@ A skip lifts only the pools that rise steadily, and the clock goes by all the wa
 
 Taking no pool to be slowing was as exact, but a polder that meets its river then took over half of the steps. Solving a cut flood again with no skip would be exact, but those are a study's longest shards.
 
-This is no proof. `-cut-floods 240` gives `TestASkipMovesACutFloodByLessThanItsStatedError` 480 floods, of which about a third are cut. Three have a cell outside the stated error, and those differ by 4, 9 and 18 mm.
+This is no proof. `-cut-floods 240` gives `TestASkipMovesACutFloodByLessThanItsStatedError` 480 floods, of which about a third are cut. Three have a cell outside the stated error, and those [differ by 4, 9 and 18 mm](bugs/skip-moves-a-cut-flood.md).
 
 ## The forecast
 

@@ -99,24 +99,29 @@ func TestASkipMovesACutFloodByLessThanItsStatedError(t *testing.T) {
 		for parts := 1; parts <= 3 && seed%3 > 0; parts++ { // floods on the smallest cells settle
 			t.Run(fmt.Sprint(seed, parts), func(t *testing.T) {
 				t.Parallel()
-				river, flow, _ := besideHollows(seed)
-				skipped, depth := floodOn(river, parts, flow)
-				if skipped.Seconds < river.MostSeconds {
-					return
-				}
-				var atEnd []float64
-				for cell := range river.Terrain.Bed {
-					atEnd = append(atEnd, depth(cell))
-				}
-				skipped.RunOn()
-				river.Seconds = river.MostSeconds
-				_, plain := floodOn(river, parts, flow)
-				for cell, got := range atEnd {
-					if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
-						t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m with no skip", cell, got, stated, plain(cell))
-					}
-				}
+				checkCutFlood(t, seed, parts)
 			})
+		}
+	}
+}
+
+func checkCutFlood(t *testing.T, seed uint64, parts int) {
+	t.Helper()
+	river, flow, _ := besideHollows(seed)
+	skipped, depth := floodOn(river, parts, flow)
+	if skipped.Seconds < river.MostSeconds {
+		return
+	}
+	var atEnd []float64
+	for cell := range river.Terrain.Bed {
+		atEnd = append(atEnd, depth(cell))
+	}
+	skipped.RunOn()
+	river.Seconds = river.MostSeconds
+	_, plain := floodOn(river, parts, flow)
+	for cell, got := range atEnd {
+		if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
+			t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m with no skip", cell, got, stated, plain(cell))
 		}
 	}
 }

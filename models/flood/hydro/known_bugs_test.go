@@ -42,3 +42,9 @@ func TestKnownBug_gap_beside_an_inflow_passes_too_much(t *testing.T) {
 		t.Errorf("it passes %.2f times the most that it can", share)
 	}
 }
+
+func TestKnownBug_skip_moves_a_cut_flood(t *testing.T) {
+	checkCutFlood(t, 170, 3)
+	checkCutFlood(t, 164, 1)
+	checkCutFlood(t, 92, 2)
+}
