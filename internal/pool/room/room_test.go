@@ -267,3 +267,26 @@ func checkQueueBehindAPausedJob(t *testing.T, whose string) {
 		t.Errorf("the job that had booked its room did %d shards, and the disk would have to hold %d bytes", queued.done, p.stored)
 	}
 }
+
+// A job with large pages books far less than its values take until they are merged.
+func TestManyLittleJobsMergeBeforeTheyFillTheDisk(t *testing.T) {
+	p := newPool(1000*mb, "ann")
+	for range 200 {
+		j, _ := p.submit("ann", needOf(mb, 0), 0)
+		p.step(j)
+	}
+	untouched := p.jobs[0]
+	for p.jobs[1].Pressure == Ample && p.stored < p.disk {
+		for _, j := range p.jobs[1:] {
+			p.charge(j, j.Need.Unfinished(j.Stored+mb/10))
+			j.OnDisks = j.Stored
+		}
+		p.review()
+	}
+	if p.stored < p.disk/4 || p.stored > p.disk/2 {
+		t.Errorf("they began to merge at %d of %d bytes", p.stored, p.disk)
+	}
+	if untouched.Pressure != Ample {
+		t.Error("a job that keeps to its booking is slowed")
+	}
+}

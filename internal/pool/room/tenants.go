@@ -168,12 +168,16 @@ func (ts *Tenants) Review(s *Standing) {
 		}
 	}
 	queued, allQueued := ts.bookedByQueues(s)
+	var allInterim uint64
+	for _, t := range ts.all {
+		allInterim += t.interim()
+	}
 	for _, t := range ts.all {
 		free := less(ts.loose, allQueued-queued[t.Analyst]) // once it was paused, it would not give that back
 		if t.started {
 			free += t.booked()
 		}
-		t.press(min(free, s.RoomBytes))
+		t.press(min(free, s.RoomBytes), allInterim)
 		ts.unsettled = ts.unsettled || t.Waits != Nothing || t.Pressure != Ample
 	}
 }
@@ -206,11 +210,18 @@ func stuckLast(all []*Tenant) []*Tenant {
 	return append(all, stuck...)
 }
 
-func (t *Tenant) press(free uint64) {
+// interim returns what the job has on the disks beyond its booking.
+func (t *Tenant) interim() uint64 { return less(t.OnDisks, t.result()) }
+
+func (t *Tenant) press(free, allInterim uint64) {
 	ratio := float64(t.OnDisks) / float64(max(free, 1))
 	// Merging small values takes a file for a few kilobytes, and frees a batch only once all of its values are merged.
 	if t.Rest < 0.8*float64(free) {
 		ratio = 0
+	}
+	// Many jobs can fill the disks between them, while each has little beside what is free.
+	if t.interim() > 0 {
+		ratio = max(ratio, min(float64(allInterim)/float64(max(free, 1)), groupRatio))
 	}
 	if t.OverQuota {
 		ratio = usedRatio
