@@ -62,3 +62,15 @@ With the old rule back, 10 variants are accepted, and all end. When the first ha
 - Bookings are of uncompressed sizes, and a job cannot declare less than its contract allows. So a sweep of maps that are mostly zero is refused sooner than it must be.
 - The size of a held value is its holder's word until it has come. A liar can so make a job wait, where less than about 500 MiB of room or quota is left.
 - A paused job [keeps what it had borrowed](bugs/paused-job-keeps-borrowed-room.md).
+
+## Larger pages
+
+Once jobs booked only their larger pages, a tester, a model, queued jobs of 300 to 1,024 shards with values of 48 KB on disks of 96 MiB, until one was refused. Sixty stand-ins then ran them. Each job was little, so all began at once, and each was measured alone against all the free room.
+
+| Build | Accepted | Ended |
+|---|---|---|
+| Only the pages are booked | 71 | 24 and 25, in two runs. Then the disks were full. |
+| Other jobs' unmerged values count too | 71 | 32. The rest found no room to merge. |
+| **And each job books one page of unmerged blocks** | 25 | all, in one run |
+
+The last adds at most 63 values to a booking. It is slack and no bound, since a job can have several pages under way. `estimate` leaves it out. `TestManyLittleJobsMergeBeforeTheyFillTheDisk` and `TestOnlyNewJobsOfLightShortShardsGetLargePages` check the two changes.

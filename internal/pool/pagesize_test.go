@@ -43,9 +43,10 @@ func TestOnlyNewJobsOfLightShortShardsGetLargePages(t *testing.T) {
 		if r.reload(); r.ledger.Job(1).Pages() != test.pages {
 			t.Errorf("%s: the job has %d pages, not %d", name, r.ledger.Job(1).Pages(), test.pages)
 		}
-		values := uint64(test.pages+1) * reduce.MaxFixedBytes(&c, 0)
+		unmerged := 1<<(r.ledger.Job(1).KeptLevel(c.Shards)-reduce.KeptLevel(&c, c.Shards)) - 1 // in the page that is under way
+		values := uint64(test.pages+1+unmerged) * reduce.MaxFixedBytes(&c, 0)
 		if need := r.ledger.Job(1).Need(); need != asked || need.Rows == 0 && (need.Result < values || need.Result > 2*values) {
-			t.Errorf("%s: it books %+v and was asked for %+v, though its pages and root take %d bytes", name, need, asked, values)
+			t.Errorf("%s: it books %+v and was asked for %+v, though its pages, root and unmerged blocks take %d bytes", name, need, asked, values)
 		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 
 // A Need is what one job takes, in bytes.
 type Need struct {
-	// Result bounds what it keeps once it is sealed, if its concat outputs and kept files have no more than Rows.
+	// Result bounds what it keeps once it is sealed, if its concat outputs and kept files have no more than Rows. Larger pages add some slack.
 	Result, Rows uint64
 	// Working is what it needs beyond that to come to its end, when it is held to as little as can be.
 	Working uint64
@@ -47,9 +47,12 @@ func NeedOf(c *contract.Contract, order *schema.Order, least reduce.LeastLevel) 
 	// A page that is added up in order has at most one unpaired subtree of each level.
 	unpaired := uint64(least.KeptLevel(c, c.Shards))
 	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
+	// Each job of a sweep has a page under way, whose blocks wait for their neighbours. The one working room does not cover them all.
+	usual := reduce.KeptLevel(c, c.Shards)
+	unmerged := (uint64(1)<<(least.KeptLevel(c, c.Shards)-usual) - 1) * reduce.MaxFixedBytes(c, usual)
 	files := uint64(min(order.FileBytes, float64(c.FileBytes())) * float64(c.Shards))
 	return Need{
-		Result: result + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles(),
+		Result: result + unmerged + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles(),
 		Variant: order.Abreast && order.Set != 0 && order.SizeVT() <= variantBytes,
 	}
 }

@@ -221,7 +221,7 @@ func (t *Tenant) press(free, allInterim uint64) {
 	}
 	// Many jobs can fill the disks between them, while each has little beside what is free.
 	if t.interim() > 0 {
-		ratio = max(ratio, min(float64(allInterim)/float64(max(free, 1)), groupRatio))
+		ratio = max(ratio, min(float64(allInterim-t.interim())/float64(max(free, 1)), groupRatio))
 	}
 	if t.OverQuota {
 		ratio = usedRatio
