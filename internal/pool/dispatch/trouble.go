@@ -109,7 +109,9 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	t, a := l.task, l.agent
 	trouble := t.troubled()
 	trouble.excused = slices.DeleteFunc(trouble.excused, func(owner uint32) bool { return owner == a.Owner() })
-	if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
+	if l.grant.IsSeat() { // colluders hold giveUpOwners seats far more often than a panel's quorum
+		trouble.noteRelease(a.ID())
+	} else if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner()), failure
 		trouble.fastOne = trouble.fastOne || a.SpeedNow() >= t.work.roster.census.medianSpeed
 	}

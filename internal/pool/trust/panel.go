@@ -6,13 +6,13 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/panel"
 )
 
-// keepDocket follows the jobs that a command has changed.
+// keepDocket follows the jobs that a command has changed. The job that a stop makes is new, but its shards have had their try.
 func (r *Referee) keepDocket(changed []*ledger.Job) {
 	for _, j := range changed {
 		switch {
 		case !j.Running():
 			r.docket.Take(j.ID())
-		case j.LogIndex() == r.ledger.Pool().Applied && r.ledger.RulesVersion() >= 7:
+		case j.LogIndex() == r.ledger.Pool().Applied && j.StoppedFrom() == 0 && r.ledger.RulesVersion() >= 7:
 			r.docket.Enter(j.ID())
 		}
 	}
