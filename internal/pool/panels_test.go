@@ -14,13 +14,14 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
+const panelMachines = 200
+
 // panelRig has submitted a job to an idle pool, and none of its seats has answered.
 func panelRig(t *testing.T, shards uint64) *rig {
-	const machines = 200
 	r := newRig(t, ledger.DefaultRules())
-	r.tuning.PanelMachines = machines
+	r.tuning.PanelMachines = panelMachines
 	r.lead()
-	for i := range machines {
+	for i := range panelMachines {
 		r.connection("attach", r.enrol(fmt.Sprint("w", i), "", true).ID())
 	}
 	r.dispatcher.Start(r.now)
@@ -38,11 +39,13 @@ func panelRig(t *testing.T, shards uint64) *rig {
 // seats returns the workers who hold one for the job's first shard.
 func (r *rig) seats() []ledger.WorkerID {
 	return slices.DeleteFunc(r.holdersOfFirstShard(), func(id ledger.WorkerID) bool {
-		return !slices.ContainsFunc(r.holds[id], func(l dispatch.Lease) bool {
-			purpose, _ := draw.NewTickets(r.ledger.Pool().Secret).Open(l.Ticket, uint32(id), r.job, reduce.Block{})
-			return purpose.Panel() > 0
-		})
+		return !slices.ContainsFunc(r.holds[id], func(l dispatch.Lease) bool { return l.Job == r.job && r.isSeat(id, l) })
 	})
+}
+
+func (r *rig) isSeat(id ledger.WorkerID, l dispatch.Lease) bool {
+	purpose, _ := draw.NewTickets(r.ledger.Pool().Secret).Open(l.Ticket, uint32(id), l.Job, l.Span)
+	return purpose.Panel() > 0
 }
 
 func (r *rig) holdersOfFirstShard() []ledger.WorkerID {
@@ -85,5 +88,39 @@ func TestAStopGivesNoShardASecondPanel(t *testing.T) {
 	r.wait(time.Second)
 	if seats, holders := len(r.seats()), len(r.holdersOfFirstShard()); seats > 0 || holders == 0 {
 		t.Errorf("%d workers hold the shorter job's shard, and %d of them have seats", holders, seats)
+	}
+}
+
+func TestAllJobsPanelsTogetherTakeAQuarterOfTheSlots(t *testing.T) {
+	r := panelRig(t, 1)
+	submit := func() {
+		if err := r.submit(3, "takes-a-minute"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 4 {
+		submit()
+	}
+	r.wait(time.Second)
+	seats := 0
+	for id, leases := range r.holds {
+		for _, l := range leases {
+			if r.isSeat(id, l) {
+				seats++
+			}
+		}
+	}
+	if seats > panelMachines/4 {
+		t.Errorf("%d of %d slots are seats", seats, panelMachines)
+	}
+
+	for id, leases := range maps.Clone(r.holds) {
+		for _, l := range slices.Clone(leases) {
+			r.answerLease(id, l, "x", 1)
+		}
+	}
+	submit()
+	if r.wait(time.Second); len(r.seats()) == 0 {
+		t.Error("seats that have answered still take room")
 	}
 }

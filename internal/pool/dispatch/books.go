@@ -23,10 +23,15 @@ func (d *Dispatcher) CheckBooks() error {
 			errs = append(errs, fmt.Errorf("job %d needs runs, and has been forgotten", j.ID()))
 		}
 	}
+	seats := 0
 	for _, a := range d.agents {
 		if a != nil {
 			errs = append(errs, d.checkAgent(a))
+			seats += len(slices.DeleteFunc(slices.Concat(a.owed, a.held, a.uncounted), func(l *lease) bool { return !l.grant.IsSeat() }))
 		}
+	}
+	if seats != d.seats {
+		errs = append(errs, fmt.Errorf("%d seats are counted, but agents have %d", d.seats, seats))
 	}
 	return errors.Join(errs...)
 }

@@ -81,6 +81,7 @@ func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l.slack = float32(t.slack())
 	t.NoteAsked(grant.Machine())
 	l.charge(l.work)
+	d.countSeat(l, +1)
 	return l
 }
 
@@ -170,6 +171,7 @@ func (d *Dispatcher) end(l *lease) {
 		return
 	}
 	l.moveTo(ended, 0)
+	d.countSeat(l, -1)
 	switch was {
 	case owed:
 		l.charge(0)

@@ -7,7 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
 
-// A job gets panels while panelIdleness of the slots idle, and they take at most panelShare of all.
+// A job gets panels while panelIdleness of the slots idle, and those of all jobs take at most panelShare of the slots.
 // The leader must also be able to count their votes in panelVoteTime of a shard's time.
 const panelIdleness, panelShare, panelVoteTime = 0.5, 0.25, 0.5
 
@@ -17,7 +17,7 @@ func (d *Dispatcher) weighPanels(w *work) (rule panel.Rule) {
 	if w.trust.MayHavePanels() && hasTime && w.roster.Size() >= d.tuning.PanelMachines && !w.job.Order().Abreast {
 		d.refreshCensus(w)
 		if census := &w.roster.census; census.idleShare >= panelIdleness {
-			slots, votes := panelShare*float64(census.slots), panelVoteTime*cmp.Or(w.shardSeconds(), w.costs.hint, d.lastCost)*d.pace.planned
+			slots, votes := panelShare*float64(census.slots)-float64(d.seats-w.seats), panelVoteTime*cmp.Or(w.shardSeconds(), w.costs.hint, d.lastCost)*d.pace.planned
 			rule, fits = w.trust.PanelRule(whole(min(slots, votes)/float64(w.contract.Shards+d.shardsBehind(w)), census.slots))
 		}
 	}
@@ -42,6 +42,12 @@ func (d *Dispatcher) seatPanels(w *work) {
 			d.owe(seat, t)
 		}
 		d.supply(t)
+	}
+}
+
+func (d *Dispatcher) countSeat(l *lease, change int) {
+	if l.grant.IsSeat() {
+		d.seats, l.task.work.seats = d.seats+change, l.task.work.seats+change
 	}
 }
 
