@@ -56,10 +56,29 @@ That needs nothing in the log but one number in each vote.
 **A failed panel is a second way to win.** Among 800 colluders, one has a seat on most panels, and can lie first. If two confirmers could then settle the block, that would be 30 times the risk of three votes.
 So such an answer needs four confirmers. The table includes that, as if colluders could make every panel fail. As for three votes, it counts six candidates and one more for each further confirmer, and none for a late one's rescue.
 
+## What a tester found
+
+A second model worked the odds out afresh, and got the table's figures. With 20 colluders among 1,000 machines they are 2.7e-5 and 1.8e-5, against 1.1e-4. It found three faults, which `internal/pool/panels_test.go` now guards.
+
+- **Five seats could fail a job** by saying that they had run out of time. With 400 colluders in 40,000, one wide panel in 70 has five of them. A seat's time-out now counts as work given back, so a shard that nobody can finish takes one more round to fail.
+- **A stop drew second panels,** since the shorter job is a new one. It now has none.
+- **Each job took its own quarter of the slots,** and jobs that came together all saw an idle fleet. The quarter is now for all jobs.
+
+These are the seconds that a job of 40,000 shards of 1 s took on 1,100 simulated machines, when it came 0.3 s after the small jobs. Each is the worse of two seeds.
+
+| Small jobs | No panels | A quarter for each job | A quarter for all |
+|---|---|---|---|
+| One of 60 shards of 1 s | 18.0 | 18.1 | the same rule |
+| One of 60 shards of 30 s | 19.6 | 24.5 | the same rule |
+| Four of those | 22.0 | 40.2 | 28.5 |
+| Eight of 10 shards of 30 s | 20.1 | 32.0 | 25.8 |
+
 ## What is worse
 
 - Beyond about one colluder in 40 machines, a panel is easier to win than that reference for three votes, and no lost gamble gives them away. So pools of under 1,000 machines have none.
 - If a job is paused before any seat has answered, or loses all its seats, its blocks have had one try and then take three votes. The two risks add up.
-- A shard takes up to 28 runs of volunteers' power, of which those still running at the quorum are cancelled. A job that comes meanwhile finds at least three quarters of the slots free of one job's seats. We did not time that.
+- A shard takes up to 28 runs of volunteers' power, of which those still running at the quorum are cancelled. Seats do not give way to a job that comes meanwhile, which can lose a quarter of the fleet for one of their shards' time.
+- The odds are for one block. Colluders are caught for each gamble that they lose against three votes, but never on a panel. So 800 in 40,000 spoil about one job of 2,000 shards in ten, for as long as they stay.
+- A panel of one large class may be all of one maker's processors, where three votes would seek a second.
 - Only trusted machines get seats, so a newcomer earns no record from such jobs.
 - Sweeps, and jobs with inputs of 32 MB or more, get no panels.
