@@ -190,7 +190,7 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 // the sums, which fills their links. So voters' values go to the others, as far as those have the cores.
 func coordinatorsWeight(task *keeper.Task, added map[string]keeper.Greeting, coordinatorsCores int) int {
 	const most = 4
-	if task.Plans[0].Sent == nil {
+	if !slices.ContainsFunc(task.Plans, func(plan keeper.Plan) bool { return plan.Sent != nil }) {
 		return 1
 	}
 	cores := 0
