@@ -38,10 +38,39 @@ On the same pool, with a source of 2,000,000 files:
 - The reader of 20,000 shards took 23.3 s, and 6.3 s with no input. So each file costs the leader about 0.4 ms. Its export had 76 MiB, and replayed in 1.7 s, or in 27.5 s on Node.
 - In another run the leader was killed in mid-job, and files in a gateway's and an agent's caches were damaged. The job sealed with the hash of a local run.
 
-Two limits remain. Files reach the gateways through the leader, as all inputs do. And each file takes a round trip, with no reading ahead,
-so a shard that opens thousands of tiny files over a slow link will mostly wait.
+Two limits remain. Files reach the gateways through the leader, as all inputs do. And nothing is read ahead, so each listing, [parcel](#small-files-come-in-parcels)
+and file of over 4 KiB takes a round trip.
 
 A cache that counts only bytes would hold millions of tiny files. So the agent's also bounds their number, and the gateway keeps those of up to 64 KiB in memory.
+
+## Small files come in parcels
+
+On separate hosts, 64 agents solved 2,000,000 floods in under 5 minutes, and then took a quarter of an hour to price them. Each shard read 20 files of
+about 300 bytes. Every file was a request to a gateway and another to the leader, which spent 2.3 cores on them while the agents idled. A quarter of that
+went to searching the job's crates under the lock, and the rest mostly to opening files and to HTTP. All of it was a cost of each request, and none of the bytes.
+
+| Option | Why, or why not |
+|---|---|
+| An index of the crates | Not built. It would save only that quarter. |
+| The gateway fetches a crate | Not built. A crate has 16 MiB of whichever blocks came together, and agents would still wait for each file. |
+| The files come with their listing | Not built. It saves one request in two, but a shard that reads at random would always pay for 64 files. |
+| **A *parcel*: the files of one listing that take up to 4 KiB, end to end** | Chosen. The listing places and proves each file, so a parcel needs no format, and is cached, encrypted and dropped like any other part. |
+
+An agent counts a request as 32 KiB, and asks for a parcel once its requests for that listing's files have cost as much as the parcel would. So tiny files come together
+at once, and files of 4 KiB after seven single ones. Neither constant was tuned. If a parcel fails, as with a gateway or leader of 0.7.0, the job's files come singly for 30 s.
+
+The table is of pricing 20,000 such floods in 1,000 shards, with four agents, a gateway and three coordinators on four cores of a very busy machine. The two programs took turns,
+and every run had the same hash. The first pair includes compiling the kernel.
+
+| | Time | The leader's processor time | The gateway's |
+|---|---|---|---|
+| Each file by itself | 65.8, 65.7, 78.4 s | 18.3, 17.9, 23.7 s | 20.7, 19.6, 24.4 s |
+| Parcels | 23.5, 12.1, 24.3 s | 4.9, 3.0, 7.0 s | 2.5, 1.7, 3.7 s |
+
+With the leader killed halfway it took 15.1 s. Files of 200 KB take the same path as before. The reader of `tidelab bench files --agents 100 --shards 1500 --faster 6`
+took 15.1, 15.0 and 16.1 s before, and 16.8, 15.1 and 16.1 s after.
+
+The leader's work still grows with the files, by two requests for each 64 and each gateway that wants them. It also still searches every crate for each request.
 
 ## What an export carries
 
