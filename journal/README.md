@@ -63,6 +63,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [block-sizing](block-sizing.md) | How large is a block? |
 | | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
 | | [stretch-near-its-floor](stretch-near-its-floor.md) | When do checks take busy slots, and where else does a stretch go? |
+| | [the-long-tail](the-long-tail.md) | What do the last blocks of the largest job wait for? |
 | | [many-jobs](many-jobs.md) | How does a leader keep up with thousands of jobs? |
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |

@@ -23,7 +23,7 @@
 // No lease has a time limit of its own. Each time that it is tended, a job gets a horizon, which is how long it still
 // needs, and from that a deadline (outlook.go, earlylook.go). A straggler check goes round its leases (stragglers.go),
 // and forecasts when each will end (forecast.go). One that would miss the deadline is
-// moved or copied (rescue.go, spares.go). So a pause or a lost connection costs nothing until a job needs that work.
+// moved or copied (rescue.go). So a pause or a lost connection costs nothing until a job needs that work.
 //
 // # The other files
 //

@@ -64,10 +64,10 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {
 		switch {
-		case !other.late || other.spare || other == l:
+		case !other.late || other == l:
 		case expected == 0 && patience >= d.tuning.spedUp(maxBlindPatience):
 			patience *= blindBackOff
-		case other.agent.stoppedAt == never && (t.firstIndex != 0 || !t.work.outlook.longEnd): // there a first vote's copy costs no risk
+		case other.agent.stoppedAt == never:
 			patience *= 2
 		}
 	}

@@ -35,8 +35,6 @@ type lease struct {
 	reclaimed bool
 	// late is set once another lease has been drawn to take its place.
 	late bool
-	// spare is set if it was late from the start: see spares.go.
-	spare bool
 	// extra is set if its analyst is not charged for it.
 	extra bool
 
@@ -93,7 +91,7 @@ func (d *Dispatcher) assign(a *agent, t *task) *lease { return d.newLease(t, t.A
 // owe queues a lease for an agent that has been drawn: urgent ones first, and then in turn.
 // Near a job's end its longest go first, so that what is left to move is small. Any sooner,
 // and its shortest would wait for ever on a busy agent, and hold up its finished first shards.
-func (d *Dispatcher) owe(grant trust.Grant, t *task) *lease {
+func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 	l := d.newLease(t, grant)
 	a := l.agent
 	l.urgent = t.urgent()
@@ -109,7 +107,6 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) *lease {
 	}
 	l.moveTo(owed, at)
 	d.wantFill(a)
-	return l
 }
 
 // send hands a lease to its agent.

@@ -22,9 +22,6 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 	case finish > t.allowed(0) && (t.work.outlook.shardTime > 0 || d.seemsLost(l, finish)):
 		d.rescueIfWorthIt(l, finish)
 	}
-	if l.state != ended {
-		d.addSpare(l, finish)
-	}
 }
 
 // seemsLost stands in for the deadline of a job whose cost is not known. All of its runs may simply be long, so only
