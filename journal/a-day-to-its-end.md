@@ -11,7 +11,7 @@ Servers, fleet and clients shared eight cores of a machine whose load was two to
 |---|---|---|
 | A job of one map took half a minute. | An upload's window grows if it comes within 0.4 s, and the leader counted its own queue in that. A map of 0.5 MB then needs 30 round trips. | The gateway times the window. By itself that left 29 small jobs of a morning unended, in place of 58 to 102. |
 | The same | A gateway ships for eight chores at once, to spare a slow link. Each turn also waits for the leader several times, so two gateways shipped a few maps a second. | A gateway gets up to 48 turns while its chores are large and quick. With both, every small job ended. |
-| The full day was refused for room on disks with 23 GiB free. | A job booked a value for each shard, though it has larger pages. | A variant of 2,000 shards books 0.14 MB in place of 7.8. |
+| The full day was refused for room on disks with 23 GiB free. | A job booked a value for each shard, though it has larger pages. | A variant of 2,000 shards then booked 0.14 MB in place of 7.8. That was too little, since many such jobs filled a small disk with their unmerged blocks. A job now books a page of those too. |
 | A sweep took minutes to submit. | Variants that differ in more than arguments each took ten turns of the lock, one after another. | 128 share those turns. |
 | Two sweeps in ten could not be stopped. | At a mean of 20 shards, the slowest of 500 variants had 4 accepted, and as many under way as any other. | Sooner than refuse, a stop goes by the shards that have a first vote. |
 | The mix left its sweeps unchecked. | The benchmark waited for 5,000 variants one by one. | It asks for the sweep. |
