@@ -14,7 +14,7 @@
 
 Counters for each vote were ruled out, so the fleet's figures come from 1,024 agents at random. With 100,000 simulated agents a scrape holds the lock for about 4 ms, where the walk took 53 ms in steps of 1 ms (`go test ./internal/lab/fleetsim -v -run GaugesOf -gauged-agents 100000`). A scrape still visits each unfinished job, in such steps, and no job that has ended.
 
-The first alert for an overload wanted the flag set half of the time. On a real leader that was stopped for five sixths of each two seconds, Prometheus saw it in only 40% of its samples, and the alert never fired. Scrapes succeed mostly in the good moments, so it now wants a quarter.
+The first alert for an overload wanted the flag set half of the time. On a real leader that was stopped for five sixths of each two seconds, Prometheus saw it in only 40% of its samples, and the alert never fired. Scrapes succeed mostly in the good moments, so it now wants a quarter. One stall of six seconds can leave the flag set for 90 s, which is a seventh of the window. But that was over a quarter of a new leader's first five minutes, so the share is now taken over all leaders' samples.
 
 The age of a backup was first noted when the pool had sent it. But the pool also sends one that lacks lost objects, so the command now says when it has saved a whole one.
 

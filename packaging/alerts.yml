@@ -19,9 +19,9 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Only {{ $value }} agents are left. Look at the gateways, their names in DNS, and the firewall. See `tidepool doctor`."}
-      # The leader stops giving out work until it has caught up, so an overload comes and goes.
+      # The leader stops giving out work until it has caught up, so an overload comes and goes. The share is over all who have led, since a new leader has few samples.
       - alert: TidepoolOverloaded
-        expr: avg_over_time(tidepool_overloaded[10m]) > 0.25
+        expr: sum(sum_over_time(tidepool_overloaded[10m])) / sum(count_over_time(tidepool_overloaded[10m])) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The fleet could answer faster than the leader can count. The limit line of `tidepool doctor` says what helps."}

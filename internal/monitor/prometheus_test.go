@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -14,14 +15,16 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
-// A prometheus is a real one, with the shipped alerts. All their times are shortened by timesFaster.
+// A prometheus is a real one, with the shipped alerts. All their times are shortened, as a rule by timesFaster.
 type prometheus struct {
 	t       *testing.T
 	address string
@@ -32,6 +35,10 @@ const timesFaster = 200
 var promDuration = regexp.MustCompile(`([\[:]|for: )(\d+[smh])\b`)
 
 func startPrometheus(t *testing.T, nodes []launch.Node) prometheus {
+	return startPrometheusAt(t, timesFaster, nodes)
+}
+
+func startPrometheusAt(t *testing.T, speed int64, nodes []launch.Node) prometheus {
 	program, err := exec.LookPath("prometheus")
 	if err != nil {
 		t.Skip("prometheus is not installed")
@@ -44,7 +51,7 @@ func startPrometheus(t *testing.T, nodes []launch.Node) prometheus {
 	}
 	alerts := promDuration.ReplaceAllStringFunc(string(must(os.ReadFile("../../packaging/alerts.yml"))), func(text string) string {
 		parts := promDuration.FindStringSubmatch(text)
-		return fmt.Sprintf("%s%dms", parts[1], must(time.ParseDuration(parts[2])).Milliseconds()/timesFaster)
+		return fmt.Sprintf("%s%dms", parts[1], must(time.ParseDuration(parts[2])).Milliseconds()/speed)
 	})
 	config := fmt.Sprintf("global: {scrape_interval: 250ms, evaluation_interval: 250ms}\nrule_files: [alerts.yml]\n"+
 		"scrape_configs: [{job_name: tidepool, static_configs: [{targets: [%s]}]}]\n", strings.Join(targets, ", "))
@@ -102,4 +109,30 @@ func dashboardsQueries() (queries []string) {
 		}
 	}
 	return queries
+}
+
+// A leader that was behind for a few seconds, as while all agents come to it, says so for up to a minute and a half.
+func TestANewLeadersFirstMinuteRaisesNoAlert(t *testing.T) {
+	tier.Long(t)
+	const handOver, overloaded = 40, 6 // in scrapes, which stand for 15 s each
+	node := func(leads func(scrape int64) bool) launch.Node {
+		var scrapes atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+			scrape, flag := scrapes.Add(1), 0
+			if handOver < scrape && scrape <= handOver+overloaded {
+				flag = 1
+			}
+			if fmt.Fprintln(w, "scrapes", scrape); leads(scrape) {
+				fmt.Fprintln(w, "tidepool_overloaded", flag)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return launch.Node{Monitor: server.Listener.Addr().String()}
+	}
+	prom := startPrometheusAt(t, 60, []launch.Node{node(func(n int64) bool { return n <= handOver }), node(func(n int64) bool { return n > handOver })})
+	prom.await(fmt.Sprintf("min(scrapes) > %d", handOver+26))
+	if len(prom.query("count_over_time("+firing("TidepoolOverloaded")+"[1h])")) > 0 {
+		t.Error("the alert fired")
+	}
 }
