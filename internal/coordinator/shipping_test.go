@@ -78,7 +78,7 @@ func TestAddedKeepersTakeMostOfTheVotersValuesIfTheyHaveTheCores(t *testing.T) {
 		m := newMapsRig(t, 1)
 		m.core.config.Cores = 8
 		m.core.HearKeeper("k1", keeper.Greeting{Cores: cores, ContractVersion: m.job().VersionNeeded()}, m.core.config.Date())
-		pool, plans := &m.core.reign.sealing.keeperPool, []keeper.Plan{{Sent: []keeper.Sent{{}}}}
+		pool, plans := &m.core.reign.keeperPool, []keeper.Plan{{Sent: []keeper.Sent{{}}}}
 		for range 12 {
 			pool.newChore(m.job(), keeper.Intake, plans, nil)
 		}
