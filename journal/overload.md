@@ -141,8 +141,22 @@ We found three causes, and mended none.
 - **Newcomers need more votes.** With the fixed budget, a shard took 2.0 votes when calm, and 2.3 under the load.
 - **The load ends in silence.** Two thirds of the fleet vanish without closing their sockets, and are drawn as confirmers until their heartbeats run out, 30 s later. The votes come back within five seconds, but their blocks stay open, so the rate was back in time in only one run. To doubt an overdue agent sooner did not help.
 
-`TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet` meets its bounds on only 8 of 12 seeds, and which those are changes with unrelated rules. Its queue grows for two minutes though the budget is spent, and we did not find why.
-The second ceiling raised that to 11 seeds. Holding back probes, probation or confirmations while the gate is shut gave 8 or 9, as did a meter that allows for less drift. None of these mended the test's own seed.
+## A queue that grew too slowly to be seen
+
+`TestFaultSearchesDoNotFloodTheLeaderOfAHugeFleet` came to fail, with answers that queued for 6 s. We blamed the probes, and six changes to those and to the budget did not help. Counting each kind of lease then showed two other causes.
+
+- **The gate never shut.** Its meter forgave 50 ms in each second as the drift of a clock, and the queue grew by about that. It now forgives so much only once a wait has outlasted the gate by 5 s, as a clock's pause does.
+- **Reopened blocks took two fifths of the votes.** They are old, and had a fifth of a fresh block's shards. They left their backlog by a share of the fleet's time, whatever the budget of votes. They now wait for that too.
+
+| Of 36 seeds | Meet both bounds | The test's own seed | The longest queue |
+|---|---|---|---|
+| Before | 29 | 6.0 s | 6.0 s |
+| Reopened blocks wait for the budget | 29 | 3.2 s | 6.0 s |
+| The meter | 32 | 2.2 s | 5.3 s |
+| **Both** | 33 | 1.5 s | 8.9 s |
+
+Those counts are too close to prove the first change's worth. Letting the budget's debt grow without a bound changed next to nothing.
+Blocks that have already left the backlog are sent whatever the gate says. On three seeds they kept the queue long, until the meter took it for a pause. A clock that runs 1% slow now shuts the gate for some seconds in every two minutes, if most agents are behind it.
 
 ## Changes held votes up in the log
 

@@ -20,6 +20,7 @@ func TestOnlyAQueueCountsAsAWait(t *testing.T) {
 		"a clock that runs slow":     {func(now time.Duration) time.Duration { return now - now/100 }, false},
 		"a release without times":    {func(time.Duration) time.Duration { return 0 }, false},
 		"a queue that grows":         {func(now time.Duration) time.Duration { return now - now/10 }, true},
+		"a queue that grows slowly":  {func(now time.Duration) time.Duration { return now - max(now-2*time.Hour-555*time.Second, 0)/40 }, true},
 		"a pause, long ago":          {func(now time.Duration) time.Duration { return now - min(now-2*time.Hour, 5*time.Second) }, false},
 	} {
 		var meter delayMeter

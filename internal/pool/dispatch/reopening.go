@@ -47,6 +47,8 @@ func (d *Dispatcher) fundReopening(works []*work, elapsed float64) {
 // hasRoomToReopen reports whether another block of the job's backlog may have a task.
 func (d *Dispatcher) hasRoomToReopen(w *work) bool {
 	switch q := &w.backlog; {
+	case d.pace.isSpent(): // its votes come from the same budget as a fresh block's, and an old block is often far smaller
+		return false
 	case q.open >= max(minReopened, reopenedPerSlot*w.roster.census.slots), w.fillsSlots(q.open-len(w.waiting), reopenedPerSlot*w.roster.census.slots):
 		return false
 	case q.credit > 0:
