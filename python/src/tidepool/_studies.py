@@ -51,7 +51,9 @@ class Study:
         import pandas as pd
 
         path = self._path(scenario, f"{name}.csv")
-        return pd.read_csv(path, dtype={"id": str, "occtype": str, "category": str}, keep_default_na=False, na_values=[""], float_precision="round_trip")
+        return pd.read_csv(
+            path, dtype={"id": str, "occtype": str, "category": str}, keep_default_na=False, na_values=[""], float_precision="round_trip"
+        )
 
     def flood_probability(self, scenario: str = "baseline") -> Array:
         """Return each cell's chance of being wet in a year, with the north first, and NaN where there is no terrain."""
