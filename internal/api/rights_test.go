@@ -121,6 +121,8 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	job := p.analyst.finish(kernels.Job{Shards: 8, Input: secret})
 	job = must(p.analyst.AttachReport(ctx, job.ID, []byte("<p>report")))
 	keeping := p.analyst.finish(kernels.Job{Shards: 2, FileBytes: 100})
+	p.analyst.run("sweep", "submit", writeSweep(t, 2), "--id", "walls")
+	sweep := must(p.analyst.FindSet(ctx, client.Sweep, "walls"))
 	keptFile := strings.NewReplacer("{output}", kernels.FileOutput, "{shard}", "1", "{part}", "file-1")
 
 	// each asks about the job, and about one that never existed, on every route that takes a job.
@@ -136,6 +138,8 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 				known := job
 				if strings.Contains(route.Path, "{output}") {
 					known = keeping
+				} else if strings.HasSuffix(route.Path, "/table") {
+					known = sweep
 				}
 				check(route, ask(known.ID), ask(unknown))
 			}
@@ -158,6 +162,7 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	p.analyst.refused(`no analyst "rivl"`, "job", "share", job.ID, "rivl")
 	p.analyst.run("job", "share", job.ID, "rival")
 	p.analyst.run("job", "share", keeping.ID, "rival")
+	p.analyst.run("job", "share", sweep.ID, "rival")
 	each(func(route api.Route, known, _ reply) {
 		isInput := strings.Contains(route.Path, "/files/") || strings.Contains(route.Path, "/inputs/") // which could be those of the analyst's other jobs
 		reads := route.Method == http.MethodGet && !isInput
@@ -168,6 +173,7 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	contains(t, other.run("job", "list"), job.ID)
 	p.analyst.run("job", "unshare", job.ID, "rival")
 	p.analyst.run("job", "unshare", keeping.ID, "rival")
+	p.analyst.run("job", "unshare", sweep.ID, "rival")
 	hidden()
 	now := must(p.analyst.Status(ctx, job.ID))
 	if !reflect.DeepEqual(now, job) {
