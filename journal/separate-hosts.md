@@ -45,6 +45,10 @@ Blocks shrank only while votes took under half of the leader's time, and a real 
 **The end is slow, but not stuck.** Two minutes after the third run's analysts had stopped, 38 of its 105 jobs still ran. There were 23 after another 50 s, and 10 after 50 s more, when it was last seen. Those lacked only 384 shards in all, which is three of the largest blocks.
 Meanwhile the batches that waited to be folded fell from 4.4 GB to 1.0 GB. So both long leases and the keepers' backlog delay a seal, and with it an analyst's next job. The runs in that tail were mostly checks of earlier seals. No run was watched until every job had sealed. A later one left three jobs unsealed, [probably for fault searches](surge-in-the-simulator.md#searches-held-seals-for-minutes).
 
+**A fourth run** (9be28dfc) had 28 gateways and 25 hosts for the fleet, and was watched to its end. All 112 jobs sealed and equalled a local run. But it was 75% busy at 400,000 machines, against the third run's 82%, and its last job ended about seven minutes after the last submission.
+At that size its 60 jobs lacked votes on only 26 million shards, of which 13 million had a first vote, and the fleet had 1.6 million slots. That fits the third run's guess: jobs spend most of their time ending. The leader's lock was held 68% of the time, at about 11,000 votes a second.
+Its hosts were other machines, and its fault searches were no longer made smaller, so we cannot say which of those made it worse.
+
 ## The main job, the maps and the day
 
 The manual has [the figures](../docs/performance.md#the-main-job-on-080). `field` and `field-maps` ran at 10cf1ae6, and the day at 8e17b615. Release 0.4.0 had 2.50 for a warm `field` job at 2.09 runs a shard, 4.39 for the maps, and 5.23 for `brisk`, on hosts like these.
@@ -52,22 +56,23 @@ The manual has [the figures](../docs/performance.md#the-main-job-on-080). `field
 - **`field` no longer loses its time to third votes.** A warm job took 2.13 runs a shard, but a stretch of 2.60. Its fleet was 93% busy at two thirds of its time and 77% at five sixths, and the last 1% took 28 s.
 - **The maps' values lag.** In the first job the fleet was idle for the last 50 s. No core was full, so we blamed an upload's small window over a long round trip. With that mended, a first job took 3.73 in place of 3.65, and its result was not checked.
   The coordinators' network tunnels then took 78 to 90% of their one thread. They store every sum and serve it for the next, and did two fifths of the adding beside six keepers. So more keepers cannot help until sums on the way stay with the keepers.
-- **The first day ended after 200 s,** refused for lack of room on disks of 23 GiB that held 100 MB. A booking took no account of larger pages. The second day ran to its end.
+- **The first day ended after 200 s,** refused for lack of room on disks of 23 GiB that held 100 MB. A booking took no account of larger pages. The second day ran to its end. Its slowest variant had 0.89 of the mean, before a young sweep's blocks were let grow.
 
 ## The day's mix
 
-Both runs are of f5d93ca4, with lean stand-ins 50 ms away, eight gateways and six keepers. No host's cores were full.
+The first two runs are of f5d93ca4, and the last of 17606471, with lean stand-ins 50 ms away, eight gateways and six keepers. No host's cores were full.
 
 | `tidelab bench mix` | Accepted shards a second | Offered ÷ accepted | Small jobs' p99 | Slowest variant ÷ mean | Checked |
 |---|---|---|---|---|---|
 | `--faster 12` | 35,200 | 6.9 | 10.6 | 0.11 | All 6,195 jobs were equal. |
 | `--agents 120000 --shards 6000000 --faster 6` | 23,400 | 15.7 | 11.0 | 0.05 | 2,089 were equal, and some sweeps had not sealed. |
+| `--faster 7` | 24,400 | 5.8 | 9.9 | | All 5,989 were equal. |
 
-Neither kept small jobs within ten shard times, and both are far from 200,000. The fleet was 99% busy, so its work was under way in blocks that the morning was too short to accept.
+Only the last kept small jobs within ten shard times, and all are far from 200,000. The fleet was 99% busy, so its work was under way in blocks that the morning was too short to accept.
 
 ## A study of two million shards
 
 The valley has 8 by 7 cells of 200 m, and each year draws its flow and roughness. It ran at 207acaca on eight hosts of 8 cores, with two gateways.
-The floods took under five minutes. Pricing them took fourteen, at 90 to 130 shards a second, since each of a shard's 20 small files was a request to the leader.
+The floods took under five minutes. Pricing them took fourteen, at 90 to 130 shards a second, since each of a shard's 20 small files was a request to the leader. With [parcels](reading-kept-files.md) (17606471) they took under half a minute.
 
 `flood verify` begins with the pricing, whose shards make their floods again. It counted those shards like any others, and so forecast 14 hours on 8 cores. We took that for a fault and stopped it after six minutes, and then began it again.
