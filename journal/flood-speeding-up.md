@@ -28,6 +28,7 @@ The local-inertial scheme leaves out the head that it takes to speed water up. A
 | A whole survey moves a face's charge only a quarter of the way | A winding river rocked by a centimetre for ever, and its study was refused as unsettled. With that quarter at every survey, a bore's peak moved by 0.1 m. |
 | The speed is carried two cells at each survey | With one, a gap at Muncie took hold late, and the average loss was 0.14% from the oracle's. With two it is 0.07%, and with four 0.06%. |
 | Room for three times the speed's square, on the terrain's own cells | With twice, gaps passed 0.98 to 1.05. But a river was charged at the corners of its cells, once those were cut in nine, and the study's error of the cells was 3.4 times the change that it was tested against. With four times, a gap passed 1.20. |
+| A slanting channel's necks are no narrowings | One of two cells [stood up to twice as deep](bugs/narrow-slanting-channels-stand-too-deep.md). |
 | A sub-grid's throat keeps its own face's friction | A shallow underpass passed too much, and the town behind it lost up to 12% too much. |
 
 I first blamed the swinging on the limit's sharp edge. Fading it changed nothing.

@@ -20,7 +20,7 @@ func (s *solver) findRelief(open []int32, axis, ahead int) {
 	for _, block := range open {
 		at := int(block)
 		f, g, near, far := faceOf(faces, at, axis), groundOf(ground, at, axis), depth.Load(at), depth.Load(at+ahead)
-		staircase, weir := g.Load(crest), zero
+		staircase, weir := vec.Larger(g.Load(crest), zero), zero
 		if vec.Any(staircase.Greater(zero)) {
 			overNear, overFar, last := near.Sub(f.Load(nearSill)), far.Sub(f.Load(farSill)), speeds.Load(at)
 			h, fall := vec.Larger(vec.Larger(overNear, floor), overFar), overNear.Sub(overFar)

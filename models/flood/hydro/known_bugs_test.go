@@ -7,27 +7,6 @@ import (
 	"testing"
 )
 
-// The channel is straight and 10 m wide. Wherever its cells of 5 m step aside by a row, only one face joins them.
-func TestKnownBug_narrow_slanting_channels_stand_too_deep(t *testing.T) {
-	const columns, side, width, slope, manning = 48, 5, 10, 0.01, 0.035
-	sin, cos := math.Sincos(10 * math.Pi / 180)
-	middle := func(x float64) float64 { return 15 + (width/2+x*sin)/cos }
-	river := fedFromTheWest(columns, 17, side, width*math.Sqrt(slope)/manning, slope, func(x, y float64) float64 {
-		if math.Abs(y-middle(x))*cos > width/2 {
-			return 8
-		}
-		return -1 - slope*(x*cos+(y-middle(0))*sin)
-	})
-	river.Settings.Manning = manning
-	flood, mean := river.Flood(0), 0.0
-	for column := 12; column < 30; column++ {
-		mean += flood.Depth(int(middle((float64(column)+0.5)*side)/side)*columns+column) / 18
-	}
-	if mean > 1.2 {
-		t.Errorf("its water is %.2f m deep, and Manning's depth is 1 m", mean)
-	}
-}
-
 // A bridge of two cells' length leaves half of a level channel of 40 m open, two cells from the inflow.
 func TestKnownBug_gap_beside_an_inflow_passes_too_much(t *testing.T) {
 	const start, flow = 2, 48

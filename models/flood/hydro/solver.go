@@ -135,7 +135,7 @@ func faceOf(faces vec.Plane, block, axis int) face {
 	return face{faces.From(block*(2*faceLength/vec.Lanes) + axis*faceLength)}
 }
 
-// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest.
+// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest or, on no crest, minus its [Terrain.Neck].
 const (
 	roughness = iota * vec.Lanes
 	crest
@@ -200,6 +200,9 @@ func (s *solver) lay(block int) {
 				above := float32(f.Above) + s.dry
 				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+above, positive(float32(-f.Rise))+above
 				ground[roughness+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Crest)
+				if f.Crest == 0 {
+					ground[crest+lane] = -float32(t.Neck(row*t.Columns+first+lane, axis))
+				}
 			}
 		}
 	}

@@ -119,6 +119,14 @@ func (s *solver) averageBrought(blocks []int32) {
 	}
 }
 
+// spareInNeck returns what more b² water has in a [Terrain.Neck]. Before it, the water had only that share of its speed,
+// and what it had paid for beyond this grows with the speed's square, as if the channel were no narrower.
+// Water that is still speeding up has nothing beyond it, and pays as it would anywhere.
+func spareInNeck(paid, speed, neck vec.F) vec.F {
+	share := neck.Mul(neck)
+	return vec.Larger(paid.Div(share.Add(vec.Of(thinnest))).Sub(speed.Mul(speed)), vec.Of(0)).Mul(vec.Of(1).Sub(share))
+}
+
 // limitSpeeds raises the least drag of the open faces of one axis, where water leaves a cell faster than it has paid for.
 //
 // That drag is the one which would hold the present drop to the allowed speed. One that was found
@@ -133,6 +141,9 @@ func (s *solver) limitSpeeds(open []int32, axis, ahead, aside int, followed floa
 		forward := last.Greater(zero)
 		paid := vec.Select(forward, brought.Load(at).Mul(arriving(speeds, at, ahead, zero).Add(arriving(cross, at, aside, zero))),
 			brought.Load(at+ahead).Mul(arriving(speeds, at+ahead, ahead, zero).Add(arriving(cross, at+ahead, aside, zero))))
+		if neck := zero.Sub(groundOf(ground, at, axis).Load(crest)); vec.Any(neck.Greater(zero)) {
+			paid = paid.Add(vec.Keep(neck.Greater(zero), spareInNeck(paid, last, neck)))
+		}
 		along := vec.Select(forward, leaving(speeds, at, ahead, zero), leaving(speeds, at+ahead, ahead, zero)).Add(floor)
 		across := vec.Select(forward, leaving(cross, at, aside, zero), leaving(cross, at+ahead, aside, zero))
 		own := along.Add(across)

@@ -40,6 +40,7 @@ const (
 const (
 	sectionRise = iota * vec.Lanes // from this cell's bed to the next one's
 	sectionFall                    // such as UsualFall, and zero on a crest
+	sectionNeck                    // the [Terrain.Neck] of its lowest strips
 	firstStrip
 )
 
@@ -117,10 +118,11 @@ func (t *Terrain) SetStore(cell int, beds []float64) {
 }
 
 // SetSection opens a cell's face to the east (axis 0) or south (axis 1). Its fall is as [UsualFall], and zero on a crest.
-func (t *Terrain) SetSection(cell, axis int, strips []Strip, fall float64) {
+// Its neck is that of its lowest strips, on the finer cells.
+func (t *Terrain) SetSection(cell, axis int, strips []Strip, fall, neck float64) {
 	section := t.Subgrid.section(t.place(cell), axis)
 	section[sectionRise] = float32(t.Bed[cell+[...]int{1, t.Columns}[axis]] - t.Bed[cell])
-	section[sectionFall] = float32(fall)
+	section[sectionFall], section[sectionNeck] = float32(fall), float32(neck)
 	for i, strip := range strips {
 		row := section[firstStrip+i*stripLength:]
 		row[stripSill], row[stripStep], row[stripWidth] = float32(strip.Sill-t.Bed[cell]), float32(strip.Step), float32(strip.Width)
@@ -153,6 +155,7 @@ func (s *solver) laySections(block int) {
 			}
 			cell := (at/s.stride-margin)*t.Columns + at%s.stride
 			ground[roughness] = float32(gravity * s.settings.manning2(cell, cell+ahead))
+			ground[crest] = -section[sectionNeck]
 			if section[sectionFall] == 0 {
 				ground[crest] = 1
 			}

@@ -172,8 +172,21 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 	for len(strips) > l.Coarse.Subgrid.Strips() {
 		strips = mergeClosest(strips)
 	}
-	l.Coarse.SetSection(s.cell, s.axis, strips, fall)
+	l.Coarse.SetSection(s.cell, s.axis, strips, fall, l.neck(contacts))
 	return strips
+}
+
+// neck returns the narrowest [hydro.Terrain.Neck] among the lowest of some sorted contacts, or zero.
+func (l *Layout) neck(contacts []contact) (narrowest float64) {
+	for _, c := range contacts {
+		if c.sill > contacts[0].sill+hydro.LeastCrest {
+			break
+		}
+		if neck := l.fine.Neck(c.at, c.axis); neck > 0 {
+			narrowest = min(cmp.Or(narrowest, neck), neck)
+		}
+	}
+	return narrowest
 }
 
 // crestBeside returns the width of a crest that a contact's higher cell is on, along the other axis.

@@ -24,6 +24,7 @@ type Flood struct {
 	river             *hydro.River
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
 	faces             [2][]hydro.Face
+	necks             [2][]float64
 	brought           []float64 // the square of the speed that each cell's water has paid for
 }
 
@@ -33,8 +34,12 @@ func New(r *hydro.River) *Flood {
 	f := &Flood{Depth: field(), river: r, brought: field(), speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
 	for axis := range f.faces {
 		for cell := range r.Terrain.Bed {
-			face, _ := r.Terrain.Face(cell, axis, &r.Settings)
-			f.faces[axis] = append(f.faces[axis], face)
+			face, open := r.Terrain.Face(cell, axis, &r.Settings)
+			neck := 0.0
+			if open && face.Crest == 0 {
+				neck = r.Terrain.Neck(cell, axis)
+			}
+			f.faces[axis], f.necks[axis] = append(f.faces[axis], face), append(f.necks[axis], neck)
 		}
 	}
 	return f
@@ -134,6 +139,10 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 		k = max(k, dt*gravity*math.Abs(slope)*face.Crest/(weir*weir))
 	}
 	had, along, across := f.brought[source], f.leaving(source, axis), f.leaving(source, 1-axis)
+	if neck := f.necks[axis][from]; neck > 0 {
+		// What the water had paid for beyond its speed before a slanting channel's neck grows with that speed's square.
+		had += max(had-neck*u*neck*u, 0) * (1/(neck*neck) - 1)
+	}
 	if drop := math.Copysign(1, free) * (near - far); had > 0 && had < along+across && drop > 0 {
 		// Bernoulli limits the whole velocity, and no face is taken to have less than half of its square.
 		critical := 2.0 / 3 * (h + had/(2*gravity)) // a depth
