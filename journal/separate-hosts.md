@@ -55,7 +55,7 @@ The manual has [the figures](../docs/performance.md#the-main-job-on-080). `field
 
 - **`field` no longer loses its time to third votes.** A warm job took 2.13 runs a shard, but a stretch of 2.60. Its fleet was 93% busy at two thirds of its time and 77% at five sixths, and the last 1% took 28 s.
 - **The maps' values lag.** In the first job the fleet was idle for the last 50 s. No core was full, so we blamed an upload's small window over a long round trip. With that mended, a first job took 3.73 in place of 3.65, and its result was not checked.
-  The coordinators' network tunnels then took 78 to 90% of their one thread. They store every sum and serve it for the next, and did two fifths of the adding beside six keepers. So more keepers cannot help until sums on the way stay with the keepers.
+  The coordinators' network tunnels then took 78 to 90% of their one thread. They store every sum and serve it for the next, and did two fifths of the adding beside six keepers. So more keepers cannot help until sums on the way stay with the keepers. Giving added keepers four times a coordinator's share (17606471) gained nothing: 3.90 and 3.69, both equal to their replays.
 - **The first day ended after 200 s,** refused for lack of room on disks of 23 GiB that held 100 MB. A booking took no account of larger pages. The second day ran to its end. Its slowest variant had 0.89 of the mean, before a young sweep's blocks were let grow.
 
 ## The day's mix
