@@ -100,7 +100,7 @@ func (t *Tracker) read(job *Job, outputs reduce.Outputs, shards uint64) {
 	part := &Job{File: &file, rungs: job.rungs, floods: job.floods}
 	part.Result.Outputs, part.tabled = outputs, min(job.tabled, part.years())
 	all := append(slices.Clone(job.follows), part)
-	if brief.Years = all.years(); brief.Years < fewestYears || part.CheckRows() != nil {
+	if brief.Years = all.years(); brief.Years < fewestYears || part.years() > job.years() || part.CheckRows() != nil {
 		return
 	}
 	t.take(&brief, readYears(&brief, all), job.follows.years()+job.years())
