@@ -58,6 +58,7 @@ func TestOneEnginesAnswerIsNeverSentAsAnothers(t *testing.T) {
 
 func TestEveryEngineOfThisBuildIsOfferedAndGivesTheSameBits(t *testing.T) {
 	k := openKernels(t, t.TempDir(), 1<<30)
+	k.longShard = time.Hour // or a machine that stalls would load it once more, for checkpoints
 	if !slices.Equal(k.Engines(), sandbox.AllEngines()) {
 		t.Fatalf("it has %v", k.Engines())
 	}
