@@ -16,34 +16,22 @@ const (
 	timeToConfirm = 1100 * time.Millisecond
 	// scoutAfter is how long a new client waits for its first gateway, before it dials the others too.
 	scoutAfter = 500 * time.Millisecond
-	// A pool that has answered quickly is near for at least nearFor, however late it answers meanwhile.
-	nearFor = time.Minute
 )
 
 // A distance measures the round trip to the gateways. The zero value is near.
 //
 // One late answer proves nothing, since a gateway that was frozen also answers late. The round trip is the shorter
 // of a connection's first two. A slow dial counts by itself, since the gateway's system answers that, and not its process.
-//
-// A starved pool, or a starved client, is late again and again. But no load makes a round trip shorter, so a quick one overrules later slow ones.
 type distance struct {
 	mu              sync.Mutex
 	roundTrip, last time.Duration
 	// answered is set by any answer, and unconfirmed while the last is a late first one.
 	answered, unconfirmed bool
-	nearUntil             time.Time
-	// dialledQuickly has the addresses that are near, or are those of a proxy nearby.
-	dialledQuickly sync.Map
 }
 
 func (d *distance) note(roundTrip time.Duration, confirmed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if roundTrip <= nearRoundTrip {
-		d.nearUntil = time.Now().Add(nearFor)
-	} else if time.Now().Before(d.nearUntil) {
-		return
-	}
 	if confirmed || roundTrip < d.roundTrip {
 		d.roundTrip = roundTrip
 	}
@@ -115,17 +103,10 @@ func (d *distance) measuring(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		d.noteDial(address, time.Since(began))
+		if took := time.Since(began); took > nearRoundTrip { // a quick dial may only have reached a proxy nearby
+			d.note(took, true)
+		}
 		return &timedConn{Conn: conn, distance: d, asked: time.Now()}, nil
-	}
-}
-
-// noteDial takes a quick dial for no sign that the pool is near, since it may only have reached a proxy.
-func (d *distance) noteDial(address string, took time.Duration) {
-	if took <= nearRoundTrip {
-		d.dialledQuickly.Store(address, true)
-	} else if _, isNear := d.dialledQuickly.Load(address); !isNear {
-		d.note(took, true)
 	}
 }
 

@@ -146,35 +146,3 @@ func TestAWaitForALeaderConfirmsNoLateAnswer(t *testing.T) {
 		}
 	})
 }
-
-func TestAStarvedPoolOrClientIsNotTakenForAFarOne(t *testing.T) {
-	const late = 1500 * time.Millisecond
-	for name, starve := range map[string]func(*Client){
-		"two answers are late": func(c *Client) { c.converse(late, late) },
-		"a dial is late, after a long silence": func(c *Client) {
-			time.Sleep(2 * nearFor)
-			c.greet(late)
-		},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			c := play(func(*http.Request) (int, io.Reader) { return 0, nil }).client("frozen")
-			c.greet(time.Millisecond)
-			starve(c)
-			began := time.Now()
-			if _, err := c.Me(t.Context()); !errors.Is(err, ErrUnavailable) || time.Since(began) > 5*time.Second {
-				t.Errorf("if %s: after %v, %v", name, time.Since(began), err)
-			}
-		})
-	}
-}
-
-func TestAClientThatMovesFarAwayFindsThatOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := new(Client)
-		c.greet(time.Millisecond)
-		time.Sleep(nearFor)
-		if c.converse(2*time.Second, 2*time.Second); c.distance.delay() == 0 {
-			t.Error("it allows for no distance")
-		}
-	})
-}
