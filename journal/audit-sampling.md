@@ -35,3 +35,7 @@ Doubling one subtree there moves the result by 0.1%. A forger who moves losses b
 heavy tails. So the stated chance gives outliers no credit.
 
 The ragged edge has no peers to be compared with, and would be the place to hide. It is smaller than one other subtree, so it is always run.
+
+## Which subtrees are added
+
+Besides its random sample, an audit adds the subtrees whose totals lie farthest from the median, and the small ones at the job's end. If up to a tenth of the subtrees lie over four times as far from a column's median as all others, it adds the farthest of them. If the job has at most two subtrees of the full size, it adds those. So a few forgeries that each move a column's total by much more than any honest subtree does are always caught.

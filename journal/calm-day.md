@@ -25,3 +25,25 @@ A surge lifts low water as much as high water, so it leaves the ebb as it was. T
 ## What it costs
 
 A study in which no common flood does damage has the same jobs as before. Any other solves up to three small floods, one after another, where it solved one. The loss of what is left out is priced from the ladder with central curves, so it needs no job.
+
+## The two days in full
+
+On a calm day no rain falls, all levees hold, each inflow has its `calm_flow`, and the sea has its ordinary tide. That is the column `sea.tide`, or else a tide between the lowest `sea.level` and `sea.calm_level`. It keeps turning after the table's last row. Most studies need none of those keys, because the calm day is taken to lie between a low one and a high one:
+
+| Without those keys | The low day has | The high day has |
+|---|---|---|
+| A `flow` column whose lowest row is above 0, and at most a quarter of its peak | that row, but at least a fiftieth of the peak | the same |
+| Any other inflow | a fiftieth of its peak in the yearly flood | a quarter of that peak |
+| A sea whose yearly peaks are drawn | its first level | the sea of the yearly flood |
+| Any other sea | the high tide that its column shows, or its one level | its highest level |
+
+The high tide that a column shows is its lowest level plus its deepest ebb between two high waters, or its first level if that is higher.
+
+A building is left out only if the low day wets it. These are *in doubt*, if the yearly flood damages them:
+
+- one that only the high day wets;
+- one that a tide of 4 m or more would leave dry, as beside a lagoon, if there is no `sea.tide` and `sea.level` shows a surge but no ebb;
+- one that only a guessed flow wets, if the yearly flood is no more than 0.75 m deep there, since its valley may usually be dry;
+- one that is covered by a fixed `flow` which never falls, since that flow may be the usual one.
+
+On a coast with no tide, `sea.tide` is a column of one level. Buildings that only a scenario's higher tide reaches stay priced, and the headline counts them.

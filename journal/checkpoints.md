@@ -101,3 +101,7 @@ Its default was an hour, which failed any sound shard of several. A limit that f
 ## A deleted job
 
 A checkpoint holds a shard's whole memory, and so its inputs. An agent asks the pool whether the jobs in its cache were deleted. But the cache knows one job for each kernel, so a later job of the same kernel hid the one with checkpoints. Jobs with checkpoints are now asked about by themselves, and the resumable code goes with the plain. A banned agent can ask nothing, and kept them all. So it now drops every job when it hears of its ban.
+
+## Kernels that cannot be saved
+
+There are no checkpoints for a kernel that changes its tables of functions, keeps references to functions in variables, or drops data segments. Compilers do none of those unasked.

@@ -83,6 +83,15 @@ so a large grid with few years has one year in each. The pool makes blocks of th
 The simulator gave the basin's fleet a stretch of 2.13 cold and 2.11 warm, so the warm-up studies that the benchmark first had were deleted. The real run then took 2.13. The first large town, with cells of 20 m and a valley 4 km wide,
 took 22 to 50 s a flood, and the town was made narrower to keep 200 floods a core within minutes. The study chose to solve its every cell.
 
+## The maps in full
+
+In fast mode, a map is the flood of its return period, solved by itself. In full mode, the study first solves *reference floods*, with return periods from 1.01 to 10,000 years, which show the range of each cell's depths.
+It cuts that range into steps of at most 8 cm, each cell adds up the weights of the years in each step, and the maps are read off those sealed sums. So a map is within one step of the years' own depths.
+If the sums show that a map lies above a cell's range, as it may where several breaches fill one polder, or below it, the years run again with a wider range.
+Where so many steps would not fit a job's output, as with a million wet cells, they are wider, and `map_step_m` in `results.json` says how wide.
+
+The figures in `map_errors` are metres for a map of depth, and a share of the cell's own chance for the map of chances. Full mode measures them on a sample of 128 cells. Fast mode takes its maps from the distribution and not from the years. Only its chances have an error, since a cell first gets wet somewhere between two solved floods.
+
 ## The losers' code
 
 The share that was always fitted is in c942010, until 38ba33e. The maps with three breached references are there too, until b5e1fa2. The wide town and its warm-up studies are in ebb951b, and `dry_below` is in 9ee8d5f. The other rows of the controls' table were never committed. Skipping harmless years, and shards of five years, were not timed by themselves.

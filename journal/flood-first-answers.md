@@ -26,3 +26,7 @@ On a pool of three busy agents it was several times too high until the first yea
 
 Only years show whether too many floods are unsettled. Provisional outputs could show it for nothing, but one wrong machine could then stop a study. So there are trial jobs, and only if a reference has not settled.
 A study that is just over a limit still learns that at its end.
+
+## What a draft leaves out
+
+A draft solves 7 floods in fast mode, and at most 128 years in full mode. It cannot be exported. Its jobs go in `draft/` within the results folder, so it replaces nothing.

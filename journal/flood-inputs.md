@@ -56,6 +56,18 @@ points are within 0.7 mm of PROJ in three systems, which is the rounding of the 
 A GeoTIFF's blocks are decoded row by row, and a predictor is undone only in rows that hold a building. So even a grid stored as one strip
 takes one row of memory. With two maps of 36 million cells, the 250,000 buildings' 30 columns are most of the time and memory.
 
+## Finer rules of reading
+
+A space or an apostrophe may mark thousands, but feet and inches such as `1'6` are refused. The same holds for numbers that a GIS layer stores as text.
+
+A tile's unit of heights is its own `elevation_unit`, or what it or its `.prj` file says. One that says nothing has the study's unit, but is refused if any tile has another.
+
+A terrain is refused if its map scale varies by over 3%. Flood maps in degrees may have longitudes from −180 or from 0, and may cross the date line.
+
+Some EPSG codes, such as 2244, were withdrawn for a wrong parameter, and programs differ on what they mean. Buildings are not projected from or into one: name the successor with the key `crs`. A `.prj` file with ArcInfo's keywords gives UTM or degrees on NAD83, NAD27 or WGS 84, and any other system needs that key too.
+
+If a footprint's centroid lies outside it, as in a courtyard, the building stands in the middle of its largest part. `buildings.geojson` is in WGS 84, or names the grid's system if Tidepool cannot project that.
+
 ## The losers' code
 
 Commit 3b59861 has the wide ranges and the median. In 81d4e2f, `7.0` draws differently from `7`. The other losing tests, and the other two ways to project, were never committed.

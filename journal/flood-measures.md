@@ -49,3 +49,19 @@ One map is priced as a flood that comes every year, which seals and verifies lik
 ## Other programs' curves
 
 Both files are turned into the study's own table, so one set of checks serves all three formats. Muncie's own HEC-FDA file gives the same average as the tables that were made from it, $3,378,606, and go-consequences' curves give $4,167,429. Neither file can say that the Corps' contents curves for houses are percentages of the structure's value. HEC-FDA's show it by a ratio of 100, and go-consequences' by their source, which for houses of three storeys says only "Based on 2story EGM". go-consequences' file has no ratios.
+
+## How their contents are read
+
+A contents curve in either file is a percentage of the contents' value, unless it is one of the Corps' for houses. Those are the `RES1` types with a ratio of 100 in HEC-FDA's file, and in the other the curves whose source names its Economic Guidance Memoranda (EGM). They are taken as percentages of the structure's value, unless `buildings.contents_percent_of` says otherwise. Any other type with a ratio of 100 needs that key.
+
+Only the types that the study's buildings have are read. The error of HEC-FDA's ratio of contents to structure is not drawn. A curve that is a percentage of the structure's value refuses a building that has only contents.
+
+## Finer rules of a comparison
+
+The report says that a scenario *saves* something only if it differs from the other in one kind of change, such as the works, the floors or the sea.
+
+To judge a measure in a larger town or a wetter climate, set it `against` a scenario with that change and no cost, and repeat the change in the measure. The study is refused if the two differ in the sea, in growth, or in both the flows and something else.
+
+The figures of harm compare a measure with the scenario that it is against or, if that is a rival with a cost, with the town that has neither. A scenario with no cost has none if it changes the sea, the flows or the values. A measure that is cheaper than its rival has no benefit-cost ratio.
+
+A levee's chance of holding assumes that all others hold, and takes the likeliest roughness. If a year draws several peaks, all have the same return period. New levees protect the buildings whose average loss they halve, or else those that they help most. If they help no building, they have no row. The assurance allows for the error of the skew, which Bulletin 17B's limits in the report's table of peaks leave out, so the two can differ.

@@ -72,3 +72,10 @@ Muncie's whole study took 63, 66 and 71 CPU-seconds at commit fe28ab70, against 
 
 `TestDeepWaterPeaksAlikeAtAThirdOfTheStep` solves tidal and steady estuaries and wide bays, on their own cells and on a sub-grid. Of its 30 cases, 18 failed before. With `-estuaries 40`, all 120 cases on their own cells are within 1 cm, and 116 of 120 on a sub-grid.
 In the other four, at most four cells at the water's edge, under 8 cm deep, differ by 1 to 3 cm. More damping does not move them, so they are no ripples. Steep torrents are still [up to 8 cm apart](bugs/steep-valley-makes-waves.md).
+
+## What is smoothed
+
+Friction is implicit, and a flood converges as the time step shrinks. The step is `alpha` times the time that the fastest wave takes to cross a cell.
+Two things are smoothed, and a settled flow feels neither. One is the ripples that the steps would feed in a deep current. The other is a *bore*, in a flood with a series: that is water which rises by over 5 cm in that time. While one runs, the steps are about a third as long.
+
+An inflow that leaps would pile up where it enters. So one that rises by over half of its peak within five minutes, or as fast by an eighth, is averaged over that time, which keeps its volume. If it only starts at an eighth to a half of its peak, that first flow rises from nothing in the same time. On cells of under 19 m, the time is 16 seconds for each metre.

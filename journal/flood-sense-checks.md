@@ -47,6 +47,30 @@ Either default is silently wrong somewhere, and no rule on the terrain tells a r
 They used to go where the buildings' depths bent most, so one building's loss changed by 1% with its company. They now follow the water in 256 tiles of the grid. At Muncie that is within 0.3% of 249 even floods for the average,
 and 2% for the 1,000-year loss, where following the buildings had 0.1% and 0.2%. That is the price of a loss that belongs to its building.
 
+## When a flood ends
+
+A flood is *steady* if nothing in it follows a [series](../docs/flood-data.md#rivers-rain-and-the-coast). It starts dry, its inflows rise for `ramp_hours` and then hold, and it is read at its end.
+That is after `duration_hours` or, without that key, after 12 hours and then as long as it takes to settle and to rise nowhere by 0.2 mm an hour, up to 96. While a level pool fills steadily, the flood skips ahead by up to 5 cm of its rise at a time, unless it has a breach or a culvert. If it is still filling at its end, that may move its depths by up to about 2 cm, which is usually well inside [the error of cut floods](../docs/flood-model.md#the-errors-of-a-loss). A polder may take months to fill through a culvert, so a steady flood with one needs that key. From its third hour, its deepest water is given more inertia, which allows longer steps and does not move a settled level.
+Any other flood is read at each cell's highest. It lasts as long as its series, and then goes on without rain until it has settled, since water may still be spreading behind a bank.
+Meanwhile a flow or a sea that was still falling recedes to its lowest value in the series. A flood goes on only if every flow, surge and rain has fallen to within a tenth of its range from its lowest, and you have not set `duration_hours`.
+A flow must also end under a quarter of its peak. If it never comes under a tenth of that peak, it must have levelled off.
+A sea that is not drawn may instead end in the lower half of its range, if that is no higher than it began. The tide of a drawn sea ebbs to the middle of its range within about three hours.
+
+A polder can fill with far less than 1% of a large river, so in a flood that has settled the water must also be rising by less than 5 mm an hour:
+on average over each of 16 × 16 tiles of the grid, and at each end of a breach or a culvert. No flood has settled while a breach that is still opening holds water back. The report names the floods that have not settled, which a rare one that has just topped a levee may well be.
+
+To find the loss that would come after the floods have ended, each flood that has not settled is run on without rain until it has: up to its 96th hour, or for 12 more if that is later. The study's figures are still those at the flood's end.
+Full mode checks its reference floods first, and then all those of its years. If any reference has not settled, a study of 500 years or more tries up to 128 years before the rest, and stops there if they are far off.
+
+The limit of 5% on that loss is wider in two cases. Full mode allows one standard error more, up to 50%. Fast mode lets a study pass if no building misses over a millionth of its value a year. The three checks for a dammed river apply to the baseline, and on a coast to sills above the storm's level.
+
+Rain wets every cell, so by default runoff of up to 0.1 m counts as dry. Each flood is also solved without its rain, and where that one brings water, any depth counts.
+On a sub-grid's maps, that is wherever the solver's cell is deeper than rain alone made it in any flood of the ladder or any reference.
+
+Where the grid has a margin of missing data, an edge is the first cells with a value. A study is refused if the sea's cells take in land behind a bank, or an outflow lies in the sea. So is one with a whole edge that runs far inland, or that puts an inflow on a hillside or behind a bank.
+
+In a year whose level is below high tide, the tide is lowered to it. Water that a scenario's barrier cuts off from the sea starts each flood at the sea's level.
+
 ## The losers' code
 
 Commit 3b59861 has no such checks, and places the extra floods by the buildings. The other rules that lost here were never committed.

@@ -42,3 +42,11 @@ platform and so uses no logarithm. A site with a second cliff far out in the tai
 
 It first had 16 even floods and no extra ones, to be quick, and printed a 500-year loss of $66.3 million where 32 and 16 give $42.3 million for the same years.
 16 and 8 give $39.9 million, and 10 and 6 miss the 1,000-year loss by 15%. It now has 12 and 6, and every loss that it prints is within 5%.
+
+## The ladder in full
+
+**Fast mode** solves a *ladder* of floods of rising size, and interpolates each building's depth between them. Beyond its ends, depths go on as between
+the nearest two floods, and the report counts the years above the top. If you set `lowest`, the ladder starts there or at the 1.5-year flood, whichever is smaller. A sea's `lowest` counts as no less than its location less three scales, which hardly a year stays under.
+
+Interpolation is least accurate where water first gets over a bank, so a second round of floods goes where the water grows least evenly with the size. A third of them go by that alone, for the rare losses,
+and the rest where most years meet it, for the average. That choice looks at no building. A scenario adds lower floods of its own if its `flow_factor` is below 1, and higher ones if that passes 1.25 and you have not set `highest`.

@@ -49,6 +49,24 @@ and gives a difference its range too. On HEC-FDA's example it gives 16.0 to 25.1
 
 Bulletin 17B's limits for the flows ignore the error of the skew, and are narrower than the refits'. Analysts check against them, so the table of peaks has them, and the losses have the refits.
 
+## The rounds and the range in full
+
+In fast mode the errors come from the scatter between years with neighbouring peaks. That says nothing of a flood that no year met, such as one over a high levee. So fast mode also prices 500 *rare years*, which reach far into the tail.
+Each that costs more than the worst simulated year adds to the error of the average, by its chance. A scenario's change is treated alike.
+A return period's loss may lie where the curve leaps, as at a levee's top. Its error then takes in that leap.
+
+With a `precision`, the study runs 10,000 years, or 256 in full mode, or 512 if they draw more than a peak. Then it runs further rounds, each of which is a job such as `baseline-years2048`. In full mode a round solves only its new years.
+Fast mode rounds its years up to whole shards. Full mode rounds `years_per_shard` down to a power of two, of at most 128.
+
+The rounds always go on until the average is precise enough. For the other figures they go on to at most twice as many years, since a difference of nearly nothing would take years without end.
+The command, the report and `precision` in `results.json` name each figure that falls short. A scenario can so add years to the baseline.
+If no year has a loss, and fast mode's rare years have one less than once in 50,000 years, the rounds end with a loss of 0.
+
+For the range, several gauges are refitted independently, and the years are weighted towards each one's own refit. Each end then moves out by its 95% margins of sampling, from the records and from the years, so few years give a wider range.
+The range leaves out the errors of the solver, the terrain and the buildings. If many refits bring larger floods than the fit ever does, the study solves eight of those too, each with its levees holding and with four draws of each reach failing, and prices them roughly. If no simulated year does damage, there is none. The limits of the peaks themselves follow Bulletin 17B for Log-Pearson III, and the refits for the GEV.
+
+A building's draw has 65,536 equally likely values, so a normal one reaches 4.3 deviations.
+
 ## The losers' code
 
 Commit 3b59861 has independent years, and e5c5d19 has both losing estimators of the error. The other ways to stratify were trials or estimates, and were never committed.

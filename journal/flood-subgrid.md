@@ -112,6 +112,20 @@ The reference is our solver at N = 1. Errors are in the level of the wet land be
 The reference favours us, and a fitted roughness would remove a bias, so the scatter is the fair measure. At equal scatter ours is 4 to 5 times as fast at 7 mm and above, and over 11 times at 6 mm and below. Counting the bias, SFINCS at N = 6 (26 s, 29 mm) is further off than ours at N = 20.
 An earlier comparison gave 8 to 20 times, but measured each solver against a reference of its own.
 
+## The pilots in full
+
+**The solver's cells** may each hold N × N of the terrain's, which is a *sub-grid*. Each takes from its finer cells how much water it holds at a level, and how deep, wide and rough its faces are.
+Its edges follow any crest that runs through it, so a levee of one cell still holds. A notch or a gap keeps its width and its own friction. Buildings and maps stay on the terrain's cells.
+
+With N above 1, the study solves *pilot floods* with return periods of 5, 37 and 273 years, at N and at 1:
+
+1. It fits two numbers to the baseline's levels at N = 1: a change in roughness of at most 9%, and how much a narrow channel loses in turning.
+2. It measures the error that is left by how much it changes the chance of a depth, over the flooded land as a whole and on its worst patch. Where the pilots wet little land, it measures the river.
+3. It measures the same on the terrain of each scenario that changes it.
+
+The report gives those errors, which look at no building. So each scenario also compares the same floods as above, with their breaches, at N and at 1. Those give its return periods and maps their errors. Twice what that does to the average, or else the pilots' error if it is larger, is among [the errors of the loss](../docs/flood-model.md#the-errors-of-a-loss).
+On a terrain of over about 6 million cells, the pilots compare N with the smallest that fits 1 GiB. If that is N itself, there are none.
+
 ## The losers' code
 
 The old solver is in commit 9ee8d5f. Commit 7586734 has the crests without friction, and the limit of 1.5% at crests. The other means of the speed along a face were never committed.

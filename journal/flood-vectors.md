@@ -54,6 +54,10 @@ CPU time on a 32-core EPYC with no other work, old and new by turns, three runs 
 | 1,000 years, as a shard of their own | 10.3 to 11.1 ms | 2.6 to 3.1 ms | 3.6 to 4.0 |
 | The starting study, with its compiling | 153 to 184 s | 29 to 30 s | 5.2 to 6.1 |
 
+## Building the kernel
+
+The kernel is committed as `models/flood/kernel.wasm`, so building Tidepool needs neither Go 1.27 nor `GOEXPERIMENT=simd`. After changing its source, run `go generate ./models/flood`, which fetches that version of Go and changes every study's hashes. A test rebuilds the kernel and compares the bytes. The kernel has the step itself in assembly, and a test holds that and the Go source to the same bits.
+
 ## The losers' code
 
 The old kernel is in commit 3b59861. Commit e5c5d19 has the square root, and the years' loops before they were made unable to panic. The tables' other stages, and the trial in C, were never committed.

@@ -76,3 +76,19 @@ At Muncie I drew 12 lines and rings round buildings picked at random. The study 
 The check adds 20 floods on whole cells, and up to 6 on halves that each cost about 8.
 
 **What it cannot see.** Three floods can miss a change in how often a wall is topped, so [that is found apart](bugs/walls-check-misses-topping.md). And it cuts the ground that it has, so it cannot say what a finer survey would find.
+
+## The wall and its check in full
+
+A levee that a scenario draws is a thin wall. It lies on the faces between the cells whose centres its line parts, and water crosses it as it does any crest. It takes no room from a river.
+In a channel that is one cell wide, it blocks the water only if it leaves less than a tenth of that width. A building, an inflow and the end of a culvert or a breach each keep to their own side of the line.
+A building between a wall and a hillside has the water that reaches it first: from the wall's open end, or over its top.
+
+The cells move a wall by up to their own size, which may close a gap or open a channel. So a study checks each change in loss that levees take part in:
+
+1. It takes ten floods, from the 1.5-year to the 5,000-year one, and ten more with the weakest levees if any can fail.
+2. It solves them again with every cell cut into four, before the change and after it. Each open end of a wall then stops a quarter of a cell short, so that any gap opens, and a wall that takes a tenth of a narrow channel takes half.
+3. The two changes may differ by a fifth of the larger, plus 4% of the loss of the buildings that they affect, plus a thousandth of the whole loss. Buildings whose own loss comes out quite differently may hold a fifth of the large changes at most.
+
+If they differ by more, **the study says that it cannot tell**, and gives no difference for that scenario or its buildings. `results.json` has the comparison under `wall_check`.
+Otherwise it also finds, on both sizes of cell, the first flood that tops the wall. The change's error `walls` is twice what the smaller cells do to it, by those floods and by that flood's chance.
+The check doubles or trebles the floods of a scenario in fast mode. On a terrain of over about 1.5 million cells, it solves the smaller cells on a sub-grid.

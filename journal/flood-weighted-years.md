@@ -144,3 +144,20 @@ The region's curve adds the towns' losses in `weighted_years`, which is why each
 
 **Solving and pricing apart.** A year's floods, their chances and its weight depend on no building. `Solved.count` takes just a flood, its chance and the year. So the first job can keep those three, and the second can price them.
 Only the stopping of a `precision`, and the check of later losses, look at values.
+
+## The draws and the breaches in full
+
+With one peak, 28% of the years pass the 100-year flood, and one in 90 passes the 100,000-year flood. With several peaks, the leading one is drawn so in half of the years and another in the rest. The others follow it by a Gaussian copula.
+Peaks that are strongly correlated are also drawn further apart in some years, which the range needs.
+
+A study gives the losses and maps of every return period that at least ten of its years are drawn to pass, so 1,000 years reach the 10,000-year loss.
+It knows nothing of a flood that is rarer than all of its years. The report says how rare that is: with 1,000 years, it is between the 300,000- and the 1,500,000-year flood.
+
+If a year draws only a peak, the standard errors come from neighbouring years, as in fast mode, and not from the replicates. A years job has no `year_loss` in full mode, since a plain average of its years would be far too high. To add two studies with different seeds, add their years' losses and multiply their weights.
+
+A year is first solved with every levee holding, which gives each reach's exact chance of failing. It is solved again for each reach that has any, on condition that this one fails and all with a smaller chance hold.
+Every figure and map takes those floods by their chances. That has no bias, and a breach counts even if no year meets it.
+Each of those floods is divided in the same way among any reaches that only it loads, such as an inner dike.
+The difference is the loss that came through the levees, and each building's part goes to the reaches whose water came to it, which share it by their greatest flows. The buildings' averages add up to the whole, and none depends on another building.
+
+The loss in `weighted_years` is that of one of the year's floods, which is picked by their chances. `results.json` has the average of those under `simulated`.

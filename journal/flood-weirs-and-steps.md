@@ -58,6 +58,14 @@ The last column's size covers all ten, so the report gives it as a bound. On smo
 Muncie's flood of 10,000 cfs lost 1.3 millionths of its water at every roughness, and 0.3.0 lost up to 2.0 in its ladder. I took that for noise, and loosened the test. It was a wide pool that rose
 by less than half a float's last place in a step. Shaking each cell's water by a few places, and back in the next step, costs two operations. That flood now loses under 0.05 millionths, and the worst 0.25.
 
+## The rules as built
+
+A *crest* is ground that falls by 0.2 m on both sides within 100 m, as a levee or a road does. Water crosses it as it would a broad-crested weir, at any angle to the grid:
+1.705·H^1.5 for each metre of crest under a head H, and less once the water beyond stands above two thirds of that head. A wide crest adds its friction.
+If it slants between two walls, its length is that of the shortest line on it from one to the other.
+
+A breach or a culvert joins the cells at its two ends, and those beside them along the bank as far as it is wide. It moves water between them after every step. A culvert pours nothing on a bank that the water at its mouth does not cover. An end in a cell of the road is refused, and so are two ends in one cell of a sub-grid.
+
 ## The losers' code
 
 The old scheme is in commit 9ee8d5f, and the new one without the shaking is in 1e58048, until 285475c. The other rules were switches in a trial that was never committed.
