@@ -95,3 +95,9 @@ And a job that had used up its chances took three runs a shard, all of them char
 | **Charge the first vote and one confirmation, or two at `strict`** | Chosen. Third votes and copies of confirmations come out of everybody's time, as hunts do. |
 
 Time is then unequal wherever votes are, so the measure of a share is accepted work.
+
+## The rules that an analyst sees
+
+A job of up to 128 shards usually starts at once, and its analyst's other jobs make up for it.
+
+The pool may stop shards that have run for over a minute to give another analyst their share, and runs them again later. After three such stops in a row, a job within its share keeps its shards until they have run twice as long as any that it lost.

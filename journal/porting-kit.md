@@ -70,3 +70,22 @@ SWMM's report and binary results were still the native build's. Pointers take tw
 The first use takes a minute on two cores, and leaves 300 MB in the cache.
 
 **Other people's crates.** One program used Debian's `rand`, `rand_distr`, `serde_json` with derived types, `csv`, `num-bigint` and `rustc-hash`, and 2.4 GiB of memory. Debian strips the crate `wasi`, so a stand-in declared its one import. Only the order of a `HashMap` with a fixed hasher differed from the native build's, since x86 searches 16 slots at once and the portable code 8. The kit's library now searches 16. `rayon` 1.6 failed its shard, as it could start no thread.
+
+## What is made to match Linux
+
+| If the model | Then with the kit |
+|---|---|
+| uses `long`, `size_t`, `time_t` or pointers | they have 64 bits, as on Linux, though the memory stays under 4 GiB |
+| calls `rand`, `random`, `rand_r` or `drand48` | it gets Linux's numbers |
+| asks `errno` after `sqrt`, `exp`, `strtod` and their like | it finds what it would on Linux |
+| tries an empty name, to see whether it was given a file | nothing is found, as on Linux. Without the kit, `stat("")` finds the current folder. |
+| calls `mkstemp`, `mkdtemp`, `tmpfile`, `tmpnam` or `realpath` | they work in a job with `workdir = true` |
+| calls `clock`, `getpid` or `signal` | they work, and give the same on every machine |
+| calls `qsort` | equal items keep their order, as on Linux. |
+| scans `85.4E` or `NA` with `%f` | it gets what it would on Linux. On `nan(ind)`, or on `-nan` for a `float`, the shard fails. |
+| calls `getopt` | options may follow the names of files, as on Linux |
+| calls `strptime` | it gets what it would on Linux. On a rare conversion, such as `%s` or `%U`, the shard fails. |
+| has a format that only Linux knows, such as `%Ld`, a stray `%`, or `%k` for `strftime` | the shard fails, and its log shows the format |
+| prints or scans a `long double` | it must be linked with `-lc-printscan-long-double`, or the shard fails. That type has 128 bits, as on Linux for Arm. |
+
+A rare construct of OpenMP, such as `taskloop`, fails to link.

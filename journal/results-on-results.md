@@ -25,6 +25,12 @@ jobs would then take all the room, and new ones would lose their votes at once. 
 
 A stopped job loses the hunts for catches on shards that it gave up, since it cannot lease those. Its risk is that of a job which was submitted at its length, and so never met those faults.
 
+## Naming a result by its hash
+
+A job file can name a result by its job's id, or by its hash. If you name a hash and have several jobs with that result, the job rests on up to eight, and waits for none while one of them stands. It is refused if one of those is disputed, unless a job that you submitted afterwards has the same result. Another analyst's job counts only if it is shared with you or you read its export, and is named only if it is shared.
+
+A job that reads a screened job fails if sealing changes that job's outputs.
+
 ## The losers' code
 
 The design is f222db1, and the extension that was sealed over void votes is in 9ee8d5f. No other design was committed. These are changes for correctness, and were not timed.

@@ -58,3 +58,13 @@ stored jobs rest on twins, so all its rules stay.
 - The first version panicked if a step of a set's command was refused after the checks. But one member's recount can catch a voter and end another member, and a panic in the ledger stops every coordinator. Such a member is now left as it is.
 - The leader learnt that a job had been screened from the id in the command to seal it. With a set's id there, it would have taken the members for jobs that were never screened.
 - The first view of a set asked the dispatcher about each of 500 jobs, at up to a millisecond each, every two seconds for an open page. It now asks about 16.
+
+## Finer rules
+
+A command happens to the whole set or not at all. A cancelled study refuses any more jobs, even from `job extend` or `stop`, until it is run again. A stop cuts each unfinished job of a study to what it has done, unless another job rests on it. A deletion asks which runs are meant because a folder on a cloned disk counts as the same study.
+
+A set's progress is the mean of the shares of its jobs and of its shards that are done, and never falls until the run has ended. If you then extend or seal it, its progress starts again, and leaves out the jobs that were done. For a reader of only some of its jobs, the others count as not begun, until theirs are all done. A study submits its later jobs only when the earlier ones have ended, so its time left is what `flood run` foresees.
+
+A study is the same set in every run with the same results folder, even if you rename that folder or move it on its disk. A copy of the folder begins a set of its own, and is computed afresh. So does a folder that is moved to another disk, since that makes a copy, and on Linux one whose local disk is now on a host of another name. The row describes its latest run. The jobs of earlier runs stay in the set, and `job list --set ID` shows them. A job that you make from one of those, by extending or stopping it, is no part of the latest run either.
+
+A job that reads the result or the files of a group's job gets that group if it names none. It is refused if it names another, or reads from two groups. Once a study is kept to a group, its earlier jobs and their readers also run only there, even for a recheck. Those jobs were public, so a reader with a group of its own keeps that. Anyone with only a scenario's job sees only that scenario's report.

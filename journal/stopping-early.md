@@ -35,6 +35,16 @@ each place while voters are being caught, and we chose the pause.
 
 A stop ends the job's hunts, as a pause does. A machine that is caught later still leads to a recheck.
 
+## Finer rules
+
+The old job names the new one in `stopped_as`, and repeating a stop gives the same new job. A stop repeats a few seconds' work from the start of a job of very short shards, and up to half a minute's from a job that was about to end. If the new job is small, or a machine has just been caught on a later shard, every block gets a third vote first.
+
+A job that fails at a shard keeps the blocks before it, which count against the analyst's quota until the job is deleted. A stop with the failing shard as `--shards` adds the shards that come before it in its block.
+
+`sweep stop` takes the length that the slowest variant has done, or `--shards N`, and cuts all variants or none. If that would keep under a quarter of what the unfinished variants have done, it takes the length that all have begun. If that too is so short, it is refused without `--shards`. A variant that has ended with more shards is run again shorter. One that failed is cut too, if it has kept that many shards, and otherwise stays as it is. A variant that was extended keeps the work of its furthest extension, and its other unfinished ones are cancelled. If the length is that of its base, the base takes its place again. A screened job that an earlier stop has replaced, and that you have since asked to seal, goes on.
+
+A sweep's table goes by each variant's newest job. If that job is an extension and is cancelled, the variant is again what it was before.
+
 ## The losers' code
 
 Commit abe71bc bounds each block by its own place. The table's first two options were never built.
