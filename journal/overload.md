@@ -180,3 +180,9 @@ Nothing that waiters hold grew: the leader kept about 1,250 descriptors and 4,80
 
 A follower, which has no waiters, grew more: from 501 to 611 MiB. Its live heap rose by 35 MiB, of which 25 were the votes of the one running job, at about 60 bytes each, and most of the rest that job's list of batches. Its descriptors rose from 86 to 160, for files of the store, which keeps at most 1,000 open.
 So memory is not flat while one job keeps growing, with or without an overload. We did not account for the follower's growth beyond its live heap.
+
+## What a caller sees
+
+Votes come before requests: while both wait, requests get about a quarter of the leader's time. Each analyst has only a few requests in work at once, so one analyst's flood delays the others little. A gateway with too many new connections turns away the flood's first. It tells callers apart by their addresses, and by one byte of a hash of their tokens, which the commands show. The rest queue.
+
+The commands stay away for at least `retry_after`, and longer after each refusal in a row. Reports of progress come more seldom while many clients wait. Commands before 0.8.0 send `Tidepool-Show-Life: yes`, so a job that is submitted with that value gets an export of version 1.

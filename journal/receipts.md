@@ -38,3 +38,9 @@ Job ids are random, so a rolled-back pool cannot make a lost id again and hide t
 
 A client keeps only its last receipt, so it can miss a rollback that spared that job. Lost votes that have been cast
 again by the time it asks go unseen, and do no harm. Settings, accounts and bans have no receipts.
+
+## Who keeps them now
+
+Gateways and keepers keep the receipt of the pool's newest change. A gateway shows it to each new leader before it passes on any request or agent.
+
+A halted pool refuses an operator too, if a gateway or keeper shows that the lost writes ended their token. Any other operator can accept the loss, and until then nobody can be given a new token. The halted pool repeats the revocations and bans that its gateways and keepers have kept. Receipts outlive [new keys](../docs/operating.md#replace-the-keys). Those of a retired key count only from a gateway, a keeper or the holder of an account, and only until the next epoch.

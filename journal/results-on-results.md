@@ -29,6 +29,8 @@ A stopped job loses the hunts for catches on shards that it gave up, since it ca
 
 A job file can name a result by its job's id, or by its hash. If you name a hash and have several jobs with that result, the job rests on up to eight, and waits for none while one of them stands. It is refused if one of those is disputed, unless a job that you submitted afterwards has the same result. Another analyst's job counts only if it is shared with you or you read its export, and is named only if it is shared.
 
+In the API, a hash in `rests_on` that has no `sealed_as`, and that none of your own or shared jobs has, stands for any job that has it.
+
 A job that reads a screened job fails if sealing changes that job's outputs.
 
 ## The losers' code

@@ -68,3 +68,13 @@ A set's progress is the mean of the shares of its jobs and of its shards that ar
 A study is the same set in every run with the same results folder, even if you rename that folder or move it on its disk. A copy of the folder begins a set of its own, and is computed afresh. So does a folder that is moved to another disk, since that makes a copy, and on Linux one whose local disk is now on a host of another name. The row describes its latest run. The jobs of earlier runs stay in the set, and `job list --set ID` shows them. A job that you make from one of those, by extending or stopping it, is no part of the latest run either.
 
 A job that reads the result or the files of a group's job gets that group if it names none. It is refused if it names another, or reads from two groups. Once a study is kept to a group, its earlier jobs and their readers also run only there, even for a recheck. Those jobs were public, so a reader with a group of its own keeps that. Anyone with only a scenario's job sees only that scenario's report.
+
+## Rarer cases in the API
+
+- If a set has no group, a job may have its own.
+- While a study is run again, its last report is hidden. It is shown again only if this run is cancelled or fails, and its page then says that it is from an earlier run.
+- A later run also makes a job anew if its source can no longer be sealed.
+- When a set gets a group, a job that lacks only votes for its seal goes on inside that group. If the job was submitted in another group, the change is refused until it has ended. A `PATCH` of the group begins no run.
+- If the only job of a place is deleted from a complete set, the set is `failed` until that place has a job again, or the set is marked complete.
+- A set's labels also find its jobs in a list.
+- An earlier job can join a set only if it is in no other. It is then part of the present run, has its id as its place, and gets the set's readers and pause. If it has less assurance than the set, the set shows the job's.
