@@ -60,3 +60,11 @@ Still read once: the number of cores that `join` saves, the priority, and the ho
 ## The losers' code
 
 The old readings and priority are in 9ee8d5f, and all of the new ones came in a41182d. Only the priority was measured. The other ways are in no commit.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/volunteering.md#your-terms), as of release 0.8.0.
+
+The agent gives back the shards that no longer fit its machine's free memory or disk. After resting for a low battery, it waits until that has charged to 35%. Once the day's traffic is used, it fetches no update, and leaves the results that it has not sent to other machines. It gives back a job whose inputs it would have to download more than twice in a day.
+
+`join` refuses a folder that has a volunteer's file under a name that the agent uses. Behind a reverse proxy, it may have to ask whether the inviting pool knows this machine, to tell that pool from its own.
