@@ -74,3 +74,22 @@ Once jobs booked only their larger pages, a tester, a model, queued jobs of 300 
 | **And each job books one page of unmerged blocks** | 25 | all, in one run |
 
 The last adds at most 63 values to a booking. It is slack and no bound, since a job can have several pages under way. `estimate` leaves it out. `TestManyLittleJobsMergeBeforeTheyFillTheDisk` and `TestOnlyNewJobsOfLightShortShardsGetLargePages` check the two changes.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/bulk-data.md#room), as of release 0.8.0.
+
+If no shard ends within 3 s of `submit`, the pool expects one row from each. A job that needs under 4 MiB of working room never waits for it.
+
+A running job may also use the room that no other running job counts on. It is measured against that free room. In the first two rows, what other jobs store beyond their bookings counts too:
+
+| The job stores | What it does |
+|---|---|
+| Half as much as is free | It adds up neighbouring values as soon as it can, and deletes them. Values of over 4 KiB then travel as large ones do. A job of small values does so only if the rest will not fit. |
+| Twice as much | Volunteers keep each value until its neighbours are decided too. `accepted` lags, but no run is lost. |
+| Sixteen times as much, or its analyst is over quota | It runs only its lowest 256 unfinished shards, and `status` says why. |
+
+Each coordinator holds 64 MiB of *ballast* in 16 files, and gives one to its log whenever that finds no room. Its store may have half of them. So elections, `job cancel` and `job delete` still work.
+
+`doctor`'s line `progress` and the alert `TidepoolStalled` notice a pool that has work and makes none, whatever the cause. They fire when the log has committed
+nothing for 10 s, or no job has moved for a minute. Jobs of long shards get longer.

@@ -47,3 +47,7 @@ leader, if it has the longest log. So it may win, but never serves, and hands ov
 ## The losers' code
 
 Commit eedc7e1 has the sample alone, without the running hash.
+
+## What the sample has
+
+The sample moves on each second, and always has a running hash of how each block was counted. It leaves out speeds and costs, which only steer the dispatcher, and has of a small sealed job's votes only who cast them. Stored values and files have hashes of their own.

@@ -55,3 +55,13 @@ The simulator now lets one member fall behind, and then damages each of the othe
 - **The check calls `DebugCurrentVersion`.** Pebble's public list of tables leaves out blob files, so it stays. A change to it breaks the build, or `TestACheckFindsDamageThatTheCacheHides`.
 - **An export of an object that always timed out failed after 739 s.** Each time-out had doubled the limit, as for a slow link. A read from the bucket now ends after 30 s without a byte, which earns no more time.
 - **Exports failed just after a new epoch.** 71 exports beside 15 new epochs, on a pool without a bucket, all succeeded.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/storage.md#damage), as of release 0.8.0. The daily check reads about 20 MB a second, and never stops a pool.
+
+| Damaged | What it does |
+|---|---|
+| Older entries of the log | It drops the log up to there. A coordinator that needs those entries gets a copy of the store. |
+| A part of the store that applying the log does not need | It hands the lead to a sound coordinator, who sends it a copy of its own store. While there is none, it serves, and only a read of that part fails. |
+| Any other part of the store | It serves no client, and sends no snapshot or backup. If it has the longest log, it passes the last entries to a sound coordinator, who then leads and mends it. A pool's only coordinator stops. |

@@ -70,3 +70,22 @@ were already waiting for the log. The floor under objects' stamps covers both: o
 
 Waiting for a majority also kept a dead coordinator in a pool of three for as long as one survivor's disk was full. Nothing could come of that wait, and one of two disks
 is all that promise 2 needs, so it may now go. A leaver that is up and has a copy is still refused, since there the operator can do better.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/storage.md#what-a-fault-does), as of release 0.8.0.
+
+| Sign | How it shows |
+|---|---|
+| Copied files | The log records its own inodes and a change time, and its newest file was last changed when it was last written. `cp`, `tar`, `rsync`, `chown` and `chmod` upset that. `mv` within one file system does not. |
+| A folder that was put back in place | The coordinator counts its starts and promises in `tally.v1`, beside its keys. A folder with lower counts is a copy, whether a device's snapshot or `rsync --inplace` made it. |
+| An old disk | Each coordinator counts its starts and promises, and its peers store the highest counts. A start from lower ones is old. |
+| A disk that was replaced | A newer list of coordinators lacks its id. |
+
+A disk that holds another pool is never emptied.
+
+| Fault | What happens |
+|---|---|
+| No room for a copy of the leader's store beside its own | It gives up its vote, deletes its own once the others have admitted it again, and rejoins. If that is not enough, it also deletes the objects that the leader calls dead. If no leader is left to admit it, it takes its vote back, and tries again. |
+| Hangs while it takes such a copy | The sender gives up after 30 s without a MiB, and frees its own old files. |
+| Nobody reads its log | It goes on. It keeps 1 MiB of lines, and counts those that it drops. |

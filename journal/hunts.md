@@ -56,3 +56,11 @@ It costs up to one more run for each kept shard. A paused job has no searches on
 
 A hunt needs one catch. In a job so small that the machines with the bug meet its bad shards only once, and do so
 together, nobody is ever outvoted. `docs/trust.md` gives the odds.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#how-a-block-is-decided), as of release 0.8.0.
+
+If a caught worker repeats its wrong answer, other machines may share its bug. So the pool sends those shards to at
+least 1,000 workers, and to all if one of them agrees. That takes at most 2% of the fleet's time. A leader that is short of time only sends them more slowly. The job is not sealed meanwhile.
+A job that is [stopped](../docs/jobs.md#stopping-early) short of those shards cannot search them, and takes three votes on every block instead.

@@ -40,3 +40,22 @@ The older symptoms take as long as they did: 13 s for a leader that is cut off f
 **Cost.** A gateway makes at most one extra connection in 5 s, and only while requests fail or tunnels end. A bucket that answers reads and fails all writes now moves the lead, which it did not before.
 
 **What stays apart.** A slow disk and a lagging link fail nothing, so they are still judged by comparing the leader with its followers. A leader at which some puts still succeed stays, however many fail. So does one that some gateway reaches.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/storage.md#a-leader-that-fails), as of release 0.8.0.
+
+| The work | Counts as failing |
+|---|---|
+| Requests | No gateway is linked to it. A silent link ends after 10 s. A gateway also ends its link if requests fail, and a new connection with large packets then works only to another coordinator. |
+| Leases and votes | For 11 s, its links to most of the agents have had a round trip of over 2 s, though neither end was behind in reading them. |
+| Storing objects | Most tries have failed for 12 s, for another reason than full disks. Or too few of the coordinators that it reaches have room. Neither counts during a backup or a copy of the store. |
+| The log | Nothing has been committed for 7 s. |
+
+It gives way 3 s later. After failing at any work but requests, it does not offer to lead for 30 s. That time and the log's limit double each time, up to 16 times as long. So a fault of the whole pool costs few elections, and a very slow link still makes progress.
+
+| Other fault | What happens |
+|---|---|
+| Slow disk | A leader hands over if its followers outrun it for a second, its store stalls for 2 s, or it applies nothing for 15 s. |
+| Hung disk | Once an object has taken 20 s to write or read, it refuses more, and `doctor` says so. |
+| Lagging network | A leader steps down if, for 5 s, its round trip to a majority is 0.14 s more than twice another's. For ten minutes no other then does. Nor does one while it sends a backup or a copy of its store. |

@@ -94,3 +94,29 @@ Deleting needs no clock: the comment on package `objects` explains its stamps. `
 - Small values stay until their job ends, so `field` has 4 GiB of objects at its peak.
 - Each job of small values asks by itself whether its rest will fit, and a submission books no room for its result. So on disks of 700 MiB, two jobs were accepted that then waited for an operator to make room.
 - A job of maps ends faster than the servers can take it: see [held values](held-values.md#why-that-is-not-yet-the-stretch-of-sums).
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/bulk-data.md#how-a-value-travels), as of release 0.8.0.
+
+**A small value**, of up to 64 KiB, comes with its vote, and stays until its job ends. A job's first 8 MiB go through the log. After that, a vote waits up to 0.25 s
+while its value is put in a *batch*, which is one object with many values. While the pool gets over 2 MiB of small values a second, batches start after a job's first 256 KiB, and a vote may wait for 1 s. The log is also used for values that are tiny or come slowly, if no batch can be put, and in a pool with a bucket.
+
+**A large value** takes these steps:
+
+1. Votes carry only its hash. The agent whose vote decides the block keeps the value.
+2. While the pool decides more than 32 such shards a second, it stays there until its group of 8 shards is decided. A job that is far from its end has groups of up to 32.
+3. The leader asks for it, compressed. An agent that loses its connection goes on from where it was.
+4. The agent's gateway sends it to two keepers, who check it and add it to its neighbours. Only their sum is stored. A gateway sends for eight sums at a time, and each may take any time while 8 KiB come in every 20 s.
+5. Stored neighbours are added up in turn, and deleted. Their hashes and votes stay, so a recheck needs no value.
+
+| If | Then |
+|---|---|
+| The agent leaves, or has not sent the value after 15 s, or is silent for 3 s at the job's end | Anybody runs the block once more. Its hash is known, so that run needs no trust. |
+| The first agent is still sending by then | It goes on. The second stops after some seconds unless it is over twice as fast, so machines that share a slow link send each value about once. |
+| A gateway takes over 15 s, and a second for each MiB, to pass values on | Another keeper is tried. If that is no better, and agents use a faster gateway too, those blocks are run once more. |
+| A keeper makes no progress | Another gets its task, within three minutes. |
+
+A keeper that was overruled is asked last for ten minutes. So is one that a gateway cannot reach, and for sums of small values a coordinator that lags behind the log. The sums of a job that release 0.3.0 left unfinished are made again.
+
+A small job of light, short shards has at least 16 pages, of up to 64 shards each. Its blocks fill them only if the pool is busy. A page of one block is that block's value, which is stored once (`pool/ledger/inpage.go`).

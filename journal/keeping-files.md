@@ -68,3 +68,23 @@ At first a cargo had 15 s, as a value has. A file of 8 MB on a link of 100 KB a 
 - Every coordinator keeps every crate, as it does all results. Sparing one would save a third of the disks, but then no single disk could restore the pool.
 - With a bucket, the leader writes every crate, as it does every other object.
 - A crate is never rewritten. One that a stop or an overturn has partly emptied keeps its size.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/bulk-data.md#kept-files), as of release 0.8.0.
+
+1. The agent compresses a block's files onto its own disk. Blocks are cut so that those fit a quarter of what agents lend. An agent with a smaller disk may keep them in memory. Its vote carries only their hash.
+2. The agent whose vote decides the block sends them, as it would a large value. The other voters delete theirs.
+3. A keeper checks them against the hash that won. It stores the files of many blocks in one object of about 16 MiB, which is called a *crate*.
+4. The block is accepted once that crate is on a majority of disks, or in the bucket. While a crate fills, `accepted` lags by up to 2% of the time that the job has run, and by a minute at most.
+
+An extension shares its base's crates, but both jobs count them against the quota until one is deleted.
+
+| If | Then |
+|---|---|
+| The agent leaves, stalls or sends other bytes | Anybody runs the block once more. |
+| The job waits for room | Its unsent files may keep an eighth of each agent's disk. The other blocks are run once more when it goes on. |
+| A block is overturned, as when a screened job is sealed | The new winner's files take the place of the old. |
+| Every disk has lost a crate of an unfinished job | Its blocks are run once more. |
+| Every disk has lost a crate of a job that has its result | The pool starts a job called `lost files of JOB`, which runs only those shards and their neighbours. Jobs that read those files get no machines meanwhile. It hands its files over and deletes itself, or disputes the first job if its outputs differ. If it fails or is cancelled, delete it, and the pool tries again. A screened job that is sealed after such a loss runs all its shards anew. |
+| An agent, its gateway or an added keeper is of release 0.5.0 | It gets no part of such a job. |

@@ -59,3 +59,20 @@ Three failed. In one, a job waited for ever for its last shard. The block's valu
 any more. A leader looked for such promises only once, 15 s after its election. It now looks every 15 s, whatever left them behind.
 
 The other two were the simulator's. It restored a copy of a disk that had a damaged object, and counted that disk as sound. And it asked a deposed leader to raise the floor for a removal.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/bulk-data.md#two-stores), as of release 0.8.0.
+
+- Every coordinator keeps all kernels, inputs and results. Among three or more, each of a running job's other values is on all but one.
+- A coordinator fetches what it lacks from the others. One that is new, or has an empty or old disk, votes only once it has all but those that most of the others lack too.
+
+A removal is refused while it could leave an object on less than a majority of the coordinators that stay. If the one that leaves is up, those that stay first read their objects. If only one stays, it reads its log and its store too. The removal is refused until any damage is mended.
+
+`doctor` says that all data is in the bucket only after listing it, and only if every coordinator is up and has the same `url`. Until most have, each keeps a copy of new objects in its own store. Each asks the bucket for a file every five seconds, and a read that brings nothing for 30 s fails. A coordinator that joins or rejoins first copies in what the bucket lacks.
+
+The pool deletes an object from the bucket once its ledger has let go of it, and remembers its name until then. An object that the ledger has never known stays for 30 days, since it may belong to a later state of the pool. That includes what was still being stored when its job or upload ended. A page from a proxy never counts as the bucket's answer, even with status 200.
+
+On earlier copies of the disks, other jobs' inputs may have been moved out of an object that they shared with a deleted job. The leader takes them back as soon as it works, and they cannot be read until it has.
+
+A running job's lost values do not count against a backup, since their shards are run again. If the leader stops meanwhile, `tidepool backup` begins again, up to three times. `restore` first puts its objects in a folder whose name starts with `restore-`, which the pool empties once it has copied them.

@@ -32,3 +32,10 @@ Answers about every worker are reused for a second in large pools. `status` then
 ## The losers' code
 
 Commit 3b59861 takes each of these steps whole, and 911ddc9 has the quicker pace of recounts. The other options were never committed.
+
+## The steps that remain
+
+- A ban, a catch or `tidepool seal` can call for millions of blocks to be counted again. Each command counts a few thousand, which takes up to 20 s for the largest job. The job cannot end meanwhile.
+- Three steps are not divided. A stop moves its job's blocks, and the seal of an old screened job reads its votes back, each in 1 to 2 s for a million blocks. A catch or a ban first marks every sealed job that its worker voted in, which holds the pool up for about 2 s if those are 100,000.
+- Requests go ahead of waiting votes, and a read of many jobs or workers lets go of the lock each millisecond.
+- A new leader gives out no work until the gateways have reported their agents. It waits 0.5 s for a silent one, and at most 10 s for all.

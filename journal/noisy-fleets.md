@@ -74,3 +74,17 @@ At 2% and 20% noise, every job on 3 to 40 machines then ended or failed with tha
 ## The losers' code
 
 The rules that never ended are in 9ee8d5f, and the three other ways to forgive were not built. The search of every page for open first votes is in 578f776, until 9d9c781. Slips and the quorum of three came together, and were not timed apart.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#a-noisy-fleet), as of release 0.8.0.
+
+If every machine is wrong now and then, track records say nothing, and voiding them would never end. The fleet is *noisy* once one worker in 20, and at least three,
+have each given a wrong answer of their own within about 300 shards. In a pool of three or four machines, two are enough. `tidepool doctor` then warns, and until that passes:
+
+- Every block needs three votes, unless one of two is [vouched for](../docs/trust.md#vouched-machines). That includes screening jobs, and blocks that were settled before.
+- A wrong answer is a *slip*, which voids only that vote. In a pool of five or more, its worker runs the block again, and the same answer starts a fault search.
+- A worker is still caught if another gave the same wrong answer. In a pool of five or more, it is also caught if it keeps slipping more often than once in 100 shards.
+- A slip on a first vote may have been a gamble. So that worker's open first votes in the job, and those of its next 500 shards, need a fourth vote.
+
+A job also fails if all of a tiny pool have voted on a block without a winner, four times over.

@@ -67,7 +67,7 @@ No chore starts while 128 are under way, and none for sealing while 96 are. A jo
 
 The leader stamps each frame, and the gateway's heartbeat gives the last stamp back. That round trip includes the buffers, in which a thin link's backlog lies. An overloaded leader or gateway makes it long too, and a change of leader would then only add to the load. So a link counts as thin only while both its readers spend most of their time waiting for frames.
 
-If it is a gateway's own link that is thin, the next leader fails too. The rule for [a leader that fails](../docs/storage.md#a-leader-that-fails) then spaces the changes out, up to eight minutes apart.
+If it is a gateway's own link that is thin, the next leader fails too. The rule for [a leader that fails](judging-a-leader.md#the-rules-in-detail) then spaces the changes out, up to eight minutes apart.
 
 ## A gateway whose disk fails
 

@@ -37,3 +37,11 @@ Its progress must not fall, so the record keeps what it had shown. One trap: a c
 A later catch would then cost them different parts of a command's budget, and they would part. So the command that starts a job again drops those entries.
 
 The same now holds for `screening`, and neither kind counts against an analyst's open jobs once it has ended.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#which-level-to-choose), as of release 0.8.0.
+
+When a screened job is sealed, each block that rests on a pair gets one more vote, from a machine that is drawn after the request.
+
+At `screening`, one block in 16, chosen in secret, needs a quorum. At `paired`, every wrong answer that is outvoted is dealt with as at `standard`, but there is no [risk budget](../docs/trust.md#the-risk-budget).

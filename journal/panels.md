@@ -82,3 +82,14 @@ These are the seconds that a job of 40,000 shards of 1 s took on 1,100 simulated
 - A panel of one large class may be all of one maker's processors, where three votes would seek a second.
 - Only trusted machines get seats, so a newcomer earns no record from such jobs.
 - Sweeps, and jobs with inputs of 32 MB or more, get no panels.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#panels), as of release 0.8.0.
+
+The leader draws 48 machines with equal chances, and up to 16 of different owners get seats. Once seven agree, that counts as three votes. If there is room, it draws 140 for 28 seats, and twelve must agree.
+
+Seats are free slots, and at most a quarter of the fleet's, so a job that comes meanwhile may start with only the rest. A shard has only one panel, even if the leader changes.
+If that fails, a seat's vote needs four confirmers. If no seat answers, the shard takes three votes. A seat's time-out does not count towards failing the job.
+
+A panel needs two classes as three votes do, but seeks no second maker.

@@ -63,3 +63,20 @@ Measured at `strict` with ten times their share, where this risk is a hundred ti
 ## The losers' code
 
 Commit 3b59861 gives every job nine chances, and draws a large office by its size. The other two ways to pay, and the longer streaks, were never committed.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#the-risk-budget), as of release 0.8.0.
+
+A job that is [stopped early](../docs/jobs.md#stopping-early) gets the budget of its new size.
+
+The leader only limits its choice. A block that needs three votes from the start has six candidates. One that could have had a pair has about 16, and on a fleet of offices one block in seven has over six, mostly near its job's end.
+Beyond those limits it draws one at a time, when a voter is late or has stopped.
+
+These refinements keep the bound on wins by two votes true:
+
+- **Uneven draws cost more.** Small machines, paused ones, and those of large owners or of the first voter's class are drawn less or not at all. A colluder
+  can avoid being any of those, so each candidate counts for more: about 1.1 on a fleet of like machines, and 2 to 3 on a fleet of offices.
+- **Large owners are drawn less.** An office with a fifth of the fleet confirms another office one time in 15, and an owner of fewer than eight machines one time in 35.
+- **A new leader** does not know how many candidates the open blocks have had, so whoever it draws for them is one of three voters. The same holds after a pause or a stop.
+- **While catches are frequent**, as in a new pool, the budget is kept for workers with long records. The others' blocks take three votes.

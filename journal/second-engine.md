@@ -1,7 +1,7 @@
 # A second engine checks the first
 
 **The problem.** Nearly all of a real fleet runs one compiler. In the simulator, a miscompile that all machines share was sealed every time, and where a few machines had another engine, they were the ones caught ([the largest class](bugs/largest-class-confirms-its-bug.md)).
-No rule on votes can tell which side is right. But every agent carries a second compiler and an interpreter, so the pool can ask for knowledge from outside the vote. [engines.md](../docs/engines.md) has the rules that came of it.
+No rule on votes can tell which side is right. But every agent carries a second compiler and an interpreter, so the pool can ask for knowledge from outside the vote. [engines.md](../docs/engines.md) and [the last section](#the-rules-in-detail) have the rules that came of it.
 
 ## A run on an assigned engine is no vote
 
@@ -84,3 +84,21 @@ If the engine is wazero, the kernel then has no sample, and `doctor` warns. Thre
 | CPU of an agent's start, which tests two more engines | 0.17 s | 0.53 s |
 
 The real agents are single runs on a busy machine, against release 0.5.0. To compile the flood kernel and run one short shard took 4.8 s of CPU on wasmtime, 4.0 s on wazero and 2.4 s on the interpreter. One flood took 40 s on the interpreter.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/engines.md#when-two-engines-disagree), as of release 0.8.0.
+
+Whole blocks are run, so the sample can come to twice its stated size. If all voters of a block ran one compiler, it is checked on the other. A job of 10,000 shards or more has up to one block in 1,000 checked while it runs. A block no longer counts as confirmed if the machine that ran it is caught or banned. Unless that run was before the seal, it is then run again.
+
+A *trial* begins when an answer is contradicted on an engine that none of its voters ran. The dissent may come from the sample, or from an ordinary vote. The block is not settled meanwhile, and a sealed job is in doubt.
+
+1. Newly drawn owners run the block on the dissenter's engine. If two give the leading answer, the dissenter is outvoted and caught, like any liar.
+2. If two give another answer, or no other owner has that engine, the leading answer's engine is asked in the same way. If it sides with the dissenter, those who gave the leading answer were wrong by themselves, and are caught.
+3. If the engines still differ, a whole new quorum runs the block on wazero's interpreter. That compiles nothing, and takes about 200 times as long as wasmtime. An engine is *faulty* if five newly drawn owners contradict the interpreter on it before five agree, or most do in a smaller pool. Its voters are then excused.
+
+An engine can also begin to miscompile later. So before votes on one compiler can dispute a seal, or overturn what two owners have screened, two owners must repeat their answer on the other. If five owners give the sealed answer first, or all who can be asked, a trial follows. The other compiler is also asked if lost files come out otherwise when they are made again.
+
+A shard's `timeout` is 16 times as long on an assigned wazero, and 2,000 times on the interpreter. In a small pool, owners who have voted take part in the trial too. The runs of a trial never count as another class of machine.
+
+After a fault, the faulty engine's machines vote again on another engine, and each block takes three votes. Machines that the engine has outvoted in the job are cleared. Rechecks of the kernel's other jobs take no more votes from it. If wazero is faulty, a machine without wasmtime runs the interpreter. An agent of 0.5.0, or one behind a gateway of 0.5.0, gets no work of a kernel that its engine is faulty on.

@@ -38,3 +38,13 @@ Our first trial replaced a liar who left with a new owner who lied, and so found
 ## The losers' code
 
 Commit 3b59861 has the rules that sealed wrong and stuck. Commit 69420a3 has the trial that replaced its liars. The table's other three options were never committed.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#small-pools), as of release 0.8.0.
+
+If no answer can win among three or four owners, they run the block again, up to three times. Each may then take back its own vote, which counts until it does.
+
+Only a machine's own key can say that it has left, and it counts again if it connects.
+
+A shard that times out or crashes fails its job only when five owners have tried it, a fast one among them, or all have in a smaller pool. If some have voted and the block needs the others, those try again after growing pauses. After three tries it may be closed without them, and after five the job fails. The job [can then be resumed](../docs/jobs.md#states).

@@ -82,3 +82,18 @@ We had suspected deletions and the making of segments first. Neither mattered mu
 
 The larger files have one price. Five seconds after 574 MiB of values were deleted from an idle store, 47 MiB were left, where 9 had been.
 With room in the block cache, reading those values one by one took 4.5 to 5.0 µs each, where it had taken 15.4 to 15.7.
+
+## The order of writes
+
+1. **Append.** A batch of entries and the coordinator's own state are written together, and synced once. Only then does it acknowledge or vote.
+2. **Apply.** A committed entry changes the ledger in memory, and writes its values to the store, unsynced.
+3. **Checkpoint.** Each second, the ledger's changed records go into the store in one batch, with the index of the last entry.
+4. **Flush.** Every 64 MiB or 10 s, the store is made durable. Coordinators take turns, since a flush slows the log's syncs.
+5. **Compact.** A new segment says where the log now starts, and earlier ones are deleted.
+
+A start loads the last checkpoint, and applies the entries after it again. It reads neither ended jobs nor departed workers. Each checkpoint keeps an index of those in the store, and they are read when they are needed.
+
+Each frame of the log has a checksum, and records how much of its file was synced before it. So a bad frame is damage if a later one says that it had been synced,
+and otherwise an unfinished write. After each sync, `log/END` gets the log's new length, without a sync of its own. A log that is shorter than that has been cut, and counts as damaged.
+
+The log names the store's folder that is in use, and any other is deleted. A store's `spare-` files hold its parity. After a restore that did not finish, the next deletes what that one wrote, and refuses if it finds another store.

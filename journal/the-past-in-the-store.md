@@ -69,3 +69,22 @@ Files, packs, objects and crates are still all in memory, and so is each worker 
 `FuzzStoredRecords` gives the same commands to a ledger with everything in memory, and to one with no cache whose store fails now and then. It failed when the voters' list or the twins' list was left out, and when a failed read passed for a missing key.
 All tests of `internal/pool`, and the pool simulator, now run with no cache. They found at once that a job which was live at a restart stayed listed as live.
 A real pool of 0.5.0 with 2,560 sealed jobs was upgraded node by node in mid-job, with an old and a new coordinator each emptied on the way. No digest differed, and a later ban had stored jobs run again.
+
+## What stays in memory
+
+These are the details behind [the manual](../docs/storage.md#what-grows), as of release 0.8.0.
+
+| What | Where | Bound |
+|---|---|---|
+| Votes of sealed jobs, for [rechecks](../docs/trust.md#after-sealing) | disk | 3 million blocks, of about 100 bytes each, or twice as many with jobs that are being rechecked or built on |
+| The same, of jobs over 65,536 shards | memory too | the same bound. Those of smaller jobs are read back when they are needed. |
+| Votes of screened jobs | disk | about 100 bytes for each block, until their jobs are sealed or deleted. Those of the newest 3,000 jobs or 3 million blocks are in memory too. |
+| The record of a job that waits, runs, is being rechecked, is disputed, or has failed and keeps shards | both | 2 to 3 KiB for each |
+| The record of any other job, even a deleted one | disk | about 1 KiB for each. The last 2,048 to be used are in memory too. |
+| A worker's record | disk | under 1 KiB for each. Memory has up to 50,000 idle ones, and all that have voted lately, are vouched for, have been caught or were ever banned. |
+
+For rechecks, the pool remembers the votes of the newest sealed jobs, up to 3 million blocks in all, or twice that for jobs that are being rechecked or built on.
+Of an older job it keeps an *archive*, until the job is deleted: who backed each block, and the start of its hash. That is all that a check needs. After a catch or a ban the leader searches
+the archives, and that worker's blocks there get a whole new quorum, in which two trusted voters cannot uphold the sealed answer. Their old voters are caught if it is overturned. Their votes settle nothing, but a vouched one still keeps volunteers from disputing a vouched job.
+`check-seal` shows that doubt at once, and a job that rests on an archived one has that archive searched before it is sealed.
+Up to 3 million such blocks are rechecked at a time, and `doctor` counts the jobs that wait behind them. Rechecks that lack a vouched machine, a group or a larger machine hold up no job that needs less.

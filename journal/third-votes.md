@@ -55,3 +55,15 @@ Jobs of ten shards took 0.7 to 1.2 s, and 0.5 to 1.2 s. There 28,830 shards got 
 
 - Release 0.7.0 mended three gaps: [a pool that is never idle](bugs/busy-pool-checks-nothing.md), [a checker who is caught](bugs/caught-checker-reopens-nothing.md), and [the archives of 0.5.0](bugs/old-jobs-get-no-checks.md).
 - A new leader repeats the pages that were open. With three changes of leader, `TestChecksGoOnUnderNewLeaders` allows a quarter more runs.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/trust.md#after-sealing), as of release 0.8.0.
+
+Checks run newest job first on idle machines, and stop the moment that a job wants the machine. On a busy fleet they run oldest job first. They stay in the job's group, and a change of leader restarts no wait.
+
+If a check gives another answer, the block gets more votes. A wrong seal is then disputed, and all who gave or upheld it are caught. If the machine that checked a block is later caught or banned, the block is checked again.
+
+A recheck's limit for a shard is at most 30 days, unless the job's own `timeout` is longer. A job that waits for the recheck lends it its own share of the fleet, and its own `timeout` if that is longer still. While no job waits, the pool doubles the limit each time that nobody can finish.
+
+If a vouched job's vouched vote is void, its recheck waits for another vouched machine, even one that is paused or has been away for up to three days. If none is left, volunteers can dispute the seal, but not end the recheck. Once a job is sealed, a machine is not caught for an answer that only a vouched machine has overruled.

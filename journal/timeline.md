@@ -81,3 +81,25 @@ The simulator notices each of three planted faults within 200 seeds: a restore t
 So the product grew, where the estimate was 1,000 lines deleted and 350 added. Rivals, presumed restores, drills and dated epochs went, and the two commands that replace them have to reach coordinators that serve no client: that is most of what came. What shrank is the number of rules. One comparison and one survey now decide.
 
 `replica` then lost the store (`kv`, 873 lines), the full disk (`ballast`, 260) and the connections (`link`, 357) to packages that know nothing of Raft. Consensus and recovery stay together in its 5,759 lines, since they share one lock and most of the node's state.
+
+## The rules in detail
+
+These are the details behind [the manual](../docs/storage.md#recovery), as of release 0.8.0.
+
+**The epoch** is one number that says which history the pool is on. It is made of a *generation* and a random part, and no clock goes into it. A new pool is in generation 0, and so is one from release 0.5.0 or earlier. Only you start the next generation, by confirming a restore or with `tidepool pool new-epoch`. That is your word that this history counts, and that whatever the earlier ones had beyond it is given up.
+
+Every server notes the epoch beside its keys, and every [receipt](../docs/api.md#receipts) carries it. They all apply one rule:
+
+| The pool's epoch, compared with the one that was seen | A server | A receipt |
+|---|---|---|
+| The same | works with it | halts the pool if that lacks what the receipt promises |
+| Of a later generation | works with it | no longer counts |
+| Any other | refuses it | halts the pool |
+
+**Founding.** A coordinator with an empty disk only ever joins. `tidepool init` leaves a permit beside `operator.toml`, and the first command that uses that config spends it. The pool is founded then, if all its coordinators are up and empty, and no server that is up has noted an epoch. So a host that is set up afresh founds nothing.
+
+**Restoring.** `tidepool restore` only puts data in place, and [ends the rights](../docs/security.md#revocation) that lost writes may have taken away. That coordinator admits nobody and serves nothing until you run `tidepool recover` on its host. This asks each coordinator that any server knows of what it holds, and goes on only if each is empty or is named in `--lost`. It always refuses while one of them leads a pool at work. The restored pool starts a generation later than any that those servers have seen, and serves once most of its coordinators have caught up. If one that you gave up comes back with data before then, the restore waits for `recover` again. Afterwards its leader keeps calling the old coordinators' addresses, in case they come back as a pool of their own.
+
+**Two pools that meet.** Each halts, unless you have given up the very epoch that the other is in. A restore gives up its backup's epoch, and every epoch that `recover` hears of. `pool new-epoch` gives up those that have halted the pool. So a restore halts the pool that it replaced, and goes on. But if that pool has had a new epoch of which the restore knows nothing, both halt. Stop the one that you do not want, and run `tidepool pool new-epoch` on the other. No date takes part in this.
+
+A gateway or keeper stops dialling the addresses that it has learnt once its `[coordinators]` are changed to a list with none of those.

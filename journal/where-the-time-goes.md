@@ -98,3 +98,15 @@ The counts below come from the code, for a block that takes three votes.
 | A map that is stored alone | 3 times, and packed about 5 times more | 3 times | twice | to two or three disks |
 
 A small value's hashes and checks are only 1.5% of the time. So the cost is that of messages, and only fewer votes for each shard can lower it by much. A larger fleet has those, since its variants soon have enough shards for blocks of 16.
+
+## How each part is measured
+
+A benchmark's output ends with a table of where the time went, for the first job and a typical later one. `--json` has it for every job. Its times count from the call to submit.
+
+| Part | How it is measured |
+|---|---|
+| limit | It is twice the ideal time, since every shard needs two votes. |
+| half, 90%, last | Stand-ins write down each lease, and these say when so many shards had reached each phase. A machine is done at its last answer before the seal. |
+| wait for a lease | This is how long a machine had had a free slot when a lease came. |
+| slots' time | Each process of the fleet looks at 256 machines ten times a second, until 90% of the shards are accepted. An idle slot waits for an ack if its agent has an answer that is not acknowledged, and otherwise for a lease. |
+| last 1%, last shard | Each is followed back from its last answer to its first lease. A run's time beyond that of a median machine counts as a slow machine. A lease that came to a stalled machine may count as the wait for a confirmer. |
