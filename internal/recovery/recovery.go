@@ -1,7 +1,8 @@
 // Package recovery decides whether a staged restore, or copies of the coordinators' data folders, may become the pool.
 //
 // They may if that costs nothing which the operator has not given up. So every coordinator that any node
-// knows of must either show that it has nothing newer, or be named as lost. The package has no clock
+// knows of must either show that it has nothing newer, or be named as lost. A restore ends all rights, but copies keep
+// theirs, so they go on only if every voter shows that it has had nothing which they lack. The package has no clock
 // and no network: the caller says how to ask, and passes the operator's word on if [Survey.Check] lets it.
 package recovery
 
@@ -45,6 +46,8 @@ type Finding struct {
 
 	answer Holding
 	silent bool
+	// replaced says that it is silent at an address which the restore or the copies have left.
+	replaced bool
 }
 
 // A Survey is all that the pool's nodes know.
@@ -94,7 +97,8 @@ func (s Survey) find(host Host, ask func(Host) (Holding, error)) Finding {
 	answer, err := ask(host)
 	if err != nil {
 		f.silent, f.Holds = true, fmt.Sprintf("does not answer (%v)", cause(err))
-		f.Lost = f.Lost || len(s.Findings) > 0 && s.Findings[0].replaces(host)
+		f.replaced = len(s.Findings) > 0 && s.Findings[0].replaces(host)
+		f.Lost = f.Lost || f.replaced
 		return f
 	}
 	f.answer, f.Holds = answer, describe(answer.Holding)
@@ -202,8 +206,10 @@ func (s Survey) mayHaveMore(f Finding) bool {
 }
 
 // AwaitsAnswer reports whether a coordinator is silent, and may just be starting.
+// Copies wait even for one that is named as lost, since its answer can show that they are old.
 func (s Survey) AwaitsAnswer() bool {
-	return s.Findings[0].silent || slices.ContainsFunc(s.Findings, func(f Finding) bool { return f.silent && !f.Lost })
+	isAwaited := func(f Finding) bool { return f.silent && !f.replaced && (!f.Lost || !s.Staged) }
+	return s.Findings[0].silent || slices.ContainsFunc(s.Findings, isAwaited)
 }
 
 // Check says why the restore or the copies may not become the pool, if so.
@@ -234,7 +240,7 @@ func (s Survey) Check() error {
 	}
 	const newest = "Start them on their newest data folders, or restore the pool from the newest that you have"
 	giveUp := "To give up whatever they hold, add --lost " + strings.Join(slices.Concat(s.lost, words), ",")
-	ahead := slices.IndexFunc(s.Findings, s.showsVotersOld)
+	ahead, unknown := slices.IndexFunc(s.Findings, s.showsVotersOld), slices.IndexFunc(s.Findings, s.hidesItsReach)
 	switch found := strings.Join(obstacles, "; "); {
 	case s.Staged && found != "":
 		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
@@ -243,6 +249,10 @@ func (s Survey) Check() error {
 	case !s.Staged && ahead >= 0:
 		f := s.Findings[ahead]
 		return fmt.Errorf("the other data folders lack writes that %s has had, which may have ended a token. It %s. %s", f.Host, f.Holds, newest)
+	case !s.Staged && unknown >= 0:
+		f := s.Findings[unknown]
+		return fmt.Errorf("nothing shows which writes %s has had, and one of them may have ended a token. It %s. "+
+			"Start it with its own settings' folder. If that is gone, restore the pool from the newest data folders that you have", f.Host, f.Holds)
 	case found != "":
 		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
 	}
@@ -256,6 +266,17 @@ func (s Survey) showsVotersOld(f Finding) bool {
 		return !f.answer.Has.Passes(voter.answer.Has) && !f.answer.Had.Passes(voter.answer.Has)
 	}
 	return !slices.ContainsFunc(s.Voters(), holdsAll)
+}
+
+// hidesItsReach reports that the coordinator has had a vote, and that neither a sound log nor its tally says how far it has come. It may
+// be the only one to have had a revocation. So no word gives it up: otherwise it would matter whether it starts before or after the survey.
+func (s Survey) hidesItsReach(f Finding) bool {
+	gaveItAVote := func(voter Finding) bool { return voter.answer.Voters[f.Name] != "" }
+	showsIt := func(same Finding) bool {
+		tallied := same.answer.Had.Group == s.Group && same.answer.Had.End.Index != 0
+		return same.Name == f.Name && (s.goesOn(same) || tallied)
+	}
+	return slices.ContainsFunc(s.Voters(), gaveItAVote) && !slices.ContainsFunc(s.Findings, showsIt)
 }
 
 // unsound says what the coordinators hold that cannot go on.

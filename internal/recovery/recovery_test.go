@@ -2,6 +2,10 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,8 +124,9 @@ func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
 		lost   string
 		voters int
 	}{
-		"silent":     {func(w world) { delete(w, "b:1") }, "c2", 2},
-		"empty":      {func(w world) { w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank}} }, "c2", 2},
+		"empty": {func(w world) {
+			w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank, Had: reach(2, 12)}}
+		}, "c2", 2},
 		"damaged":    {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
 		"a learner":  {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
 		"other data": {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
@@ -189,6 +194,82 @@ func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
 			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "restore the pool") || strings.Contains(err.Error(), "--lost") {
 				t.Errorf("%s, with %v given up: %v", name, lost, err)
 			}
+		}
+	}
+}
+
+func TestNoWordLetsCopiesGoOnPastAVoterThatCannotSayHowFarItCame(t *testing.T) {
+	answers := func(h replica.Holding) func(world) { return func(w world) { w["c:1"] = Holding{Holding: h} } }
+	for name, change := range map[string]func(world){
+		"silent":                     func(w world) { delete(w, "c:1") },
+		"set up afresh":              answers(replica.Holding{Standing: replica.Blank}),
+		"damaged, without its tally": answers(replica.Holding{Standing: replica.Unfit, Group: 7, Has: reach(2, 3)}),
+		"with an older tally":        answers(replica.Holding{Standing: replica.Blank, Had: replica.Reach{Group: 7}}),
+		"with another pool's tally":  answers(replica.Holding{Standing: replica.Blank, Had: replica.Reach{Group: 8, End: reach(1, 1).End}}),
+		"known to a newer copy alone": func(w world) {
+			w.change("b:1", func(h *Holding) { h.Voters = map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1", "c4": "d:1"} })
+		},
+	} {
+		w := movedPool()
+		change(w)
+		var all []string
+		for _, f := range w.survey().Findings {
+			all = append(all, f.Name)
+		}
+		for _, lost := range [][]string{nil, all} {
+			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "nothing shows") || strings.Contains(err.Error(), "--lost") {
+				t.Errorf("%s, with %v given up: %v", name, lost, err)
+			}
+		}
+	}
+}
+
+// Whoever is slow to start is silent in the survey. That may hold copies back, but must never let them go on.
+func TestSilenceOfVotersNeverLetsCopiesGoOnThatTheirAnswersWouldStop(t *testing.T) {
+	accepted := 0
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		members, all := map[string]string{"c1": "a:1"}, world{}
+		for i := range 2 + 2*random.IntN(2) {
+			members[fmt.Sprint("c", i+2)] = fmt.Sprint("b:", i)
+		}
+		names := slices.Sorted(maps.Keys(members))
+		for _, name := range names {
+			has := reach(2, 10+random.Uint64N(2))
+			h := replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Has: has, Had: has, Members: members, Voters: members}
+			switch random.IntN(10) {
+			case 0:
+				h.WentBack, h.Had = true, reach(2, has.End.Index+1)
+			case 1:
+				h = replica.Holding{Standing: replica.Blank, Had: reach(2, has.End.Index+1)}
+			case 2:
+				h.Standing = replica.Unfit
+			}
+			all[members[name]] = Holding{Holding: h}
+		}
+		some := maps.Clone(all)
+		for _, name := range names {
+			if random.IntN(8) == 0 {
+				delete(some, members[name])
+			}
+		}
+		if some.survey(names...).Check() != nil {
+			continue
+		}
+		if accepted++; all.survey(names...).Check() != nil {
+			t.Fatalf("seed %d: the copies go on only because some are silent: %v", seed, all.survey(names...).Check())
+		}
+	}
+	if accepted < 500 {
+		t.Errorf("only %d surveys let copies go on", accepted)
+	}
+}
+
+func TestOnlyCopiesAwaitAHostThatIsNamedAsLost(t *testing.T) {
+	for _, w := range []world{movedPool(), restoreBesideEmptyDisks()} {
+		w.change("a:1", func(h *Holding) { h.Former = []map[string]string{{"c4": "d:1"}} })
+		if s := w.survey("c4"); s.Check() != nil || s.AwaitsAnswer() == s.Staged {
+			t.Errorf("with a restore %v, it waits %v: %v", s.Staged, s.AwaitsAnswer(), s.Check())
 		}
 	}
 }
