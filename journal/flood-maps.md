@@ -25,6 +25,10 @@ less ($3,490,057 against $3,515,486), and a curve ranks losses. Both are right, 
 each map's own loss. Pricing the maps again outside the kernel would have been a second damage model. But the mean loss is a line between two maps, so
 a least-squares line through the simulated years ends at both. That is within $2 of the reference on all four.
 
+## Maps that contradict each other
+
+A map is refused if it puts over 50 m of water on a building, or less than half as much on all buildings as a more frequent map. It must also cover every building that a more frequent map floods. A scenario's map must cover every building that the baseline floods as often. For the chance of being wet, a year counts toward the nearer map.
+
 ## The losers' code
 
 Neither trapezoids nor the interpolation of depths between maps was ever committed.

@@ -123,7 +123,7 @@ With N above 1, the study solves *pilot floods* with return periods of 5, 37 and
 2. It measures the error that is left by how much it changes the chance of a depth, over the flooded land as a whole and on its worst patch. Where the pilots wet little land, it measures the river.
 3. It measures the same on the terrain of each scenario that changes it.
 
-The report gives those errors, which look at no building. So each scenario also compares the same floods as above, with their breaches, at N and at 1. Those give its return periods and maps their errors. Twice what that does to the average, or else the pilots' error if it is larger, is among [the errors of the loss](../docs/flood-model.md#the-errors-of-a-loss).
+The report gives those errors, which look at no building. So each scenario also compares its 2-, 10-, 50-, 500- and 5,000-year floods, with their breaches, at N and at 1. Those give its return periods and maps their errors. Twice what that does to the average, or else the pilots' error if it is larger, is among [the errors of the loss](../docs/flood-model.md#the-errors-of-a-loss).
 On a terrain of over about 6 million cells, the pilots compare N with the smallest that fits 1 GiB. If that is N itself, there are none.
 
 ## The losers' code
