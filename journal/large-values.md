@@ -76,3 +76,11 @@ The pool deletes an object from the bucket once its ledger has let go of it, and
 On earlier copies of the disks, other jobs' inputs may have been moved out of an object that they shared with a deleted job. The leader takes them back as soon as it works, and they cannot be read until it has.
 
 A running job's lost values do not count against a backup, since their shards are run again. If the leader stops meanwhile, `tidepool backup` begins again, up to three times. `restore` first puts its objects in a folder whose name starts with `restore-`, which the pool empties once it has copied them.
+
+| Mark in a bucket's folder | Meaning |
+|---|---|
+| `floor-N` | The pool has come this far. |
+| `used-by-two-states` | Nothing may be deleted. |
+| `kept-A` | A pool on copies of its disks did not know the object A, which is kept. |
+| `in-doubt-TIME-A` | The unknown object A is kept for 30 days. |
+| `moved-A-to-B` | The object B has what was kept of A. |

@@ -71,7 +71,7 @@ A `sleeper` is honest until some moment, and then always wrong. `flaky` and `sam
 | One machine in 500 is wrong in one of those four ways, at `paired` | `KIND --agents 1000 --shards 5000 --policy paired` | 0 of 100 in each |
 | A tenth of the machines go wrong alike after a right seal | `turncoat --agents 1000 --shards 5000 --share 0.1 --classes 1,1,1,1,1,1,1,1` | 0 of 40 were disputed |
 
-The formula for [a shared bug](../docs/trust.md#a-shared-bug) rests on each bad block catching one such machine with a chance of 3f. A search of a large fleet misses one time in seven. As a check, the formula expects 16.5 wrong jobs in 15,000 of `same-bug --agents 200 --shards 510 --share 0.1`, and 22 were counted.
+For [a shared bug](../docs/trust.md#a-shared-bug), say that a share f of the machines, all of one class, are wrong alike on k of a job's blocks. Each such block catches one of them with a chance of 3f. So the risk is k f³ exp(−3kf), which is at most f²/3e. For one machine in 500 that is 4.9 in ten million. A search of a large fleet misses one time in seven, and blocks with two votes catch fewer, which raises it to at most about 8 in ten million. As a check, the formula expects 16.5 wrong jobs in 15,000 of `same-bug --agents 200 --shards 510 --share 0.1`, and 22 were counted.
 
 ### Colluders
 
