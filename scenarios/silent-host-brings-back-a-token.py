@@ -1,6 +1,6 @@
 """Two hosts are copied whole, an analyst is revoked, and the two go back. Only the third knows of the revocation. It is down when `recover` asks,
-as one that is slow to start would be, and is then set up afresh. Neither shows how far its log had come, so no word of the operator's may let the copies
-go on. After a restore the revoked token must not work. In the control the hosts are copied last, and go on beside the third's empty disk and its tally."""
+as one that is slow to start would be, and is then set up afresh. Either way its log is missing, so no word of the operator's may let the copies
+go on. After a restore the revoked token must not work. In the control the hosts are copied last, and go on beside the third's own disk."""
 import shutil
 
 from harness.accounts import Account, operator
@@ -21,7 +21,7 @@ if not CONTROL:
     need(all_up(3), "the pool did not start again")
     operator.insist("account", "revoke", "leaver")
 stop(*RUNNING)
-for folder in *hosts, data("c1"), data("g1"), etc("g1"):
+for folder in *hosts, data("g1"), etc("g1"):
     shutil.rmtree(folder)
 for folder in hosts:
     (WORK / "copies" / folder.name).rename(folder)
@@ -31,6 +31,7 @@ refusal = operator.call("recover", *host, "--lost", "c1").get("error")
 need(not (CONTROL and refusal), f"the newest copies were refused: {refusal}")
 if refusal:
     need("c1" in refusal and "restore the pool" in refusal, refusal)
+    shutil.rmtree(data("c1"))
     shutil.rmtree(etc("c1"))
     start_apart("c1")
     refusal = operator.call("recover", *host, "--lost", "c1").get("error")

@@ -1,6 +1,6 @@
 """One coordinator's data folder is copied. A little later the two other hosts are copied whole. Then an analyst is revoked, and all three go back.
 The two hosts hold more than the first copy, but less than its tally shows that it has had. So no word of the operator's may let them go on,
-whether the first is on its copy or on an empty disk. After a restore the revoked token must not work. In the control the hosts are copied last, and go on."""
+whether the first is on its copy or on an empty disk. After a restore the revoked token must not work. In the control all three are copied last, and go on."""
 import shutil
 import time
 from pathlib import Path
@@ -30,7 +30,8 @@ operator.insist("account", "revoke", "leaver")
 time.sleep(0.5)  # for the third coordinator to have it too
 stop("g1", *THREE)
 for folder in data("c1"), *hosts:
-    if CONTROL and folder in hosts:
+    if CONTROL:
+        shutil.rmtree(WORK / "copies" / folder.name, ignore_errors=True)
         shutil.copytree(folder, WORK / "copies" / folder.name)
     shutil.rmtree(folder)
     (WORK / "copies" / folder.name).rename(folder)

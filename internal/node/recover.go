@@ -67,10 +67,8 @@ func Recover(ctx context.Context, config *Config, lost []string) (survey recover
 		copies.Voters = append(copies.Voters, voter.Name)
 	}
 	var calls errgroup.Group // at once, or the first two could elect a leader, who would have the third rejoin
-	for _, voter := range survey.Voters() {
-		if voter.IsCopy() {
-			calls.Go(func() error { return call(ctx, voter.Host, copiesPath, copies, new(bool)) })
-		}
+	for _, voter := range survey.Released() {
+		calls.Go(func() error { return call(ctx, voter.Host, copiesPath, copies, new(bool)) })
 	}
 	if err := calls.Wait(); err != nil || !survey.Staged {
 		return survey, err

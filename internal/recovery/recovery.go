@@ -2,7 +2,7 @@
 //
 // They may if that costs nothing which the operator has not given up. So every coordinator that any node
 // knows of must either show that it has nothing newer, or be named as lost. A restore ends all rights, but copies keep
-// theirs, so they go on only if every voter shows that it has had nothing which they lack. The package has no clock
+// theirs, so they go on only if every voter has a sound log, and all those are of one history. The package has no clock
 // and no network: the caller says how to ask, and passes the operator's word on if [Survey.Check] lets it.
 package recovery
 
@@ -240,43 +240,80 @@ func (s Survey) Check() error {
 	}
 	const newest = "Start them on their newest data folders, or restore the pool from the newest that you have"
 	giveUp := "To give up whatever they hold, add --lost " + strings.Join(slices.Concat(s.lost, words), ",")
-	ahead, unknown := slices.IndexFunc(s.Findings, s.showsVotersOld), slices.IndexFunc(s.Findings, s.hidesItsReach)
+	ahead, forked := slices.IndexFunc(s.Findings, s.showsVotersOld), slices.IndexFunc(s.Findings, s.showsAFork)
 	switch found := strings.Join(obstacles, "; "); {
 	case s.Staged && found != "":
 		return fmt.Errorf("the pool may have newer data than this restore: %s. Restore from their data folders too, or start them on empty ones. %s", found, giveUp)
-	case !s.Staged && !areMost(voters):
-		return fmt.Errorf("too few coordinators have sound data folders to go on: %s. %s", s.unsound(), newest)
+	case !s.Staged && !s.allVotersGoOn():
+		return fmt.Errorf("%s. Copies go on only if every coordinator that votes has a sound data folder, since its last write may have ended a token. %s", s.unsound(), newest)
 	case !s.Staged && ahead >= 0:
 		f := s.Findings[ahead]
 		return fmt.Errorf("the other data folders lack writes that %s has had, which may have ended a token. It %s. %s", f.Host, f.Holds, newest)
-	case !s.Staged && unknown >= 0:
-		f := s.Findings[unknown]
-		return fmt.Errorf("nothing shows which writes %s has had, and one of them may have ended a token. It %s. "+
-			"Start it with its own settings' folder. If that is gone, restore the pool from the newest data folders that you have", f.Host, f.Holds)
+	case !s.Staged && forked >= 0:
+		return fmt.Errorf("%s has gone on from an earlier time than another of the data folders, and each may have ended a token. %s", s.Findings[forked].Host, newest)
 	case found != "":
 		return fmt.Errorf("the pool may have had newer data than these copies: %s. Start them on their newest data folders, or restore from those. %s", found, giveUp)
 	}
 	return nil
 }
 
+// allVotersGoOn reports that every coordinator with a vote, by any of the copies, has shown a sound log. No word gives one up, since it may be the
+// only one to have had a revocation. A silent one may just be starting, and a tally cannot tell an old tail of this history from the end of another.
+func (s Survey) allVotersGoOn() bool {
+	voters := s.Voters()
+	for _, f := range append(slices.Clone(voters), s.Findings[0]) {
+		for name := range f.answer.Voters {
+			if !slices.ContainsFunc(voters, func(voter Finding) bool { return voter.Name == name }) {
+				return false
+			}
+		}
+	}
+	return len(voters) > 0
+}
+
 // showsVotersOld reports that the coordinator's log has reached further than that of any which would go on. Their own tallies
 // may not show that, since those can have gone back with them. No word gives such writes up, for they may have taken rights away.
 func (s Survey) showsVotersOld(f Finding) bool {
-	holdsAll := func(voter Finding) bool {
-		return !f.answer.Has.Passes(voter.answer.Has) && !f.answer.Had.Passes(voter.answer.Has)
-	}
-	return !slices.ContainsFunc(s.Voters(), holdsAll)
+	return !slices.ContainsFunc(s.Voters(), func(voter Finding) bool { return !f.passes(voter) })
 }
 
-// hidesItsReach reports that the coordinator has had a vote, and that neither a sound log nor its tally says how far it has come. It may
-// be the only one to have had a revocation. So no word gives it up: otherwise it would matter whether it starts before or after the survey.
-func (s Survey) hidesItsReach(f Finding) bool {
-	gaveItAVote := func(voter Finding) bool { return voter.answer.Voters[f.Name] != "" }
-	showsIt := func(same Finding) bool {
-		tallied := same.answer.Had.Group == s.Group && same.answer.Had.End.Index != 0
-		return same.Name == f.Name && (s.goesOn(same) || tallied)
+func (f Finding) passes(other Finding) bool {
+	return f.answer.Has.Passes(other.answer.Has) || f.answer.Had.Passes(other.answer.Has)
+}
+
+// showsAFork reports that the coordinator has committed other entries than one which would go on. The longer log then does not hold all of the shorter.
+func (s Survey) showsAFork(f Finding) bool {
+	forks := func(voter Finding) bool { return f.answer.History.ForksFrom(voter.answer.History) }
+	return f.answer.Group == s.Group && slices.ContainsFunc(s.Voters(), forks)
+}
+
+// Released returns the copies that get the operator's word, once [Survey.Check] has passed. The others rejoin.
+//
+// Copies that were taken at different moments may have forgotten what they promised. So a majority of shorter logs could elect one of themselves,
+// and drop a write that only the longest still has. Fewer than a majority of those therefore go on, and each leader needs the vote of a longest log.
+// The choice is the same on every host, and after some have had the word.
+func (s Survey) Released() (copies []Finding) {
+	voters := s.Voters()
+	slices.SortFunc(voters, func(a, b Finding) int { return strings.Compare(a.Name, b.Name) })
+	isShort := func(voter Finding) bool {
+		return !s.Staged && slices.ContainsFunc(s.Findings, func(f Finding) bool { return f.passes(voter) })
 	}
-	return slices.ContainsFunc(s.Voters(), gaveItAVote) && !slices.ContainsFunc(s.Findings, showsIt)
+	room := len(voters) / 2
+	for _, voter := range voters {
+		if isShort(voter) && !voter.IsCopy() {
+			room--
+		}
+	}
+	for _, voter := range voters {
+		switch {
+		case !voter.IsCopy():
+		case !isShort(voter):
+			copies = append(copies, voter)
+		case room > 0:
+			copies, room = append(copies, voter), room-1
+		}
+	}
+	return copies
 }
 
 // unsound says what the coordinators hold that cannot go on.

@@ -124,16 +124,6 @@ func TestCopiesGoOnOnlyOnceAllThatMayBeNewerIsGivenUp(t *testing.T) {
 		lost   string
 		voters int
 	}{
-		"empty": {func(w world) {
-			w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank, Had: reach(2, 12)}}
-		}, "c2", 2},
-		"damaged":    {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3", 2},
-		"a learner":  {func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) }, "c3", 2},
-		"other data": {func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) }, "c3", 2},
-		"gone back":  {func(w world) { w.change("a:1", func(h *Holding) { h.WentBack, h.Has = true, reach(2, 11) }) }, "c1", 2},
-		"an outvoted tail": {func(w world) {
-			w["b:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank, Had: reach(1, 20)}}
-		}, "c2", 2},
 		"a later host that is down": {func(w world) { w.change("c:1", formerly("c4", "d:1")) }, "c4", 3},
 		"a later host that is up": {func(w world) {
 			w.change("c:1", formerly("c4", "d:1"))
@@ -168,7 +158,7 @@ func TestNoWordLetsAMinorityOfCopiesGoOn(t *testing.T) {
 	}
 	delete(w, "b:1")
 	delete(w, "c:1")
-	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "too few") {
+	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "every coordinator that votes") {
 		t.Errorf("alone: %v", err)
 	}
 }
@@ -177,6 +167,11 @@ func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
 	wentBack := func(to uint64) func(*Holding) {
 		return func(h *Holding) { h.WentBack, h.Has, h.Had = true, reach(2, to), reach(2, 14) }
 	}
+	history := func(sum uint32) func(*Holding) {
+		return func(h *Holding) {
+			h.History = replica.History{Reigns: []replica.Reign{{From: 5, Term: 2, Sum: sum}}, Through: 12}
+		}
+	}
 	for name, changes := range map[string]map[string]func(*Holding){
 		"most are old":                  {"a:1": wentBack(11), "c:1": wentBack(11)},
 		"the others are as old":         {"a:1": wentBack(12)},
@@ -184,6 +179,7 @@ func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
 		"the others are a little newer": {"a:1": wentBack(11)},
 		"an empty disk has had more":    {"c:1": func(h *Holding) { h.Holding = replica.Holding{Standing: replica.Blank, Had: reach(2, 13)} }},
 		"a damaged disk has had more":   {"c:1": func(h *Holding) { h.Standing, h.Has, h.Had = replica.Unfit, replica.Reach{}, reach(3, 9) }},
+		"they have forked":              {"b:1": history(1), "c:1": history(2)},
 		"a learner has more":            {"c:1": func(h *Holding) { h.Votes, h.Has, h.Had = false, reach(2, 13), replica.Reach{} }},
 	} {
 		w := movedPool()
@@ -198,14 +194,17 @@ func TestNoWordLetsCopiesGoOnThatAreKnownToBeOld(t *testing.T) {
 	}
 }
 
-func TestNoWordLetsCopiesGoOnPastAVoterThatCannotSayHowFarItCame(t *testing.T) {
+func TestNoWordLetsCopiesGoOnPastAVoterWithoutASoundLog(t *testing.T) {
 	answers := func(h replica.Holding) func(world) { return func(w world) { w["c:1"] = Holding{Holding: h} } }
 	for name, change := range map[string]func(world){
 		"silent":                     func(w world) { delete(w, "c:1") },
+		"emptied":                    answers(replica.Holding{Standing: replica.Blank, Had: reach(2, 12)}),
+		"emptied in an earlier term": answers(replica.Holding{Standing: replica.Blank, Had: reach(1, 20)}),
+		"damaged":                    func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) },
+		"a learner":                  func(w world) { w.change("c:1", func(h *Holding) { h.Votes = false }) },
+		"other data":                 func(w world) { w.change("c:1", func(h *Holding) { h.Group = 8 }) },
+		"gone back":                  func(w world) { w.change("a:1", func(h *Holding) { h.WentBack, h.Has = true, reach(2, 11) }) },
 		"set up afresh":              answers(replica.Holding{Standing: replica.Blank}),
-		"damaged, without its tally": answers(replica.Holding{Standing: replica.Unfit, Group: 7, Has: reach(2, 3)}),
-		"with an older tally":        answers(replica.Holding{Standing: replica.Blank, Had: replica.Reach{Group: 7}}),
-		"with another pool's tally":  answers(replica.Holding{Standing: replica.Blank, Had: replica.Reach{Group: 8, End: reach(1, 1).End}}),
 		"known to a newer copy alone": func(w world) {
 			w.change("b:1", func(h *Holding) { h.Voters = map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1", "c4": "d:1"} })
 		},
@@ -217,7 +216,7 @@ func TestNoWordLetsCopiesGoOnPastAVoterThatCannotSayHowFarItCame(t *testing.T) {
 			all = append(all, f.Name)
 		}
 		for _, lost := range [][]string{nil, all} {
-			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "nothing shows") || strings.Contains(err.Error(), "--lost") {
+			if err := w.survey(lost...).Check(); err == nil || !strings.Contains(err.Error(), "every coordinator that votes") || strings.Contains(err.Error(), "--lost") {
 				t.Errorf("%s, with %v given up: %v", name, lost, err)
 			}
 		}
@@ -262,6 +261,46 @@ func TestSilenceOfVotersNeverLetsCopiesGoOnThatTheirAnswersWouldStop(t *testing.
 	}
 	if accepted < 500 {
 		t.Errorf("only %d surveys let copies go on", accepted)
+	}
+}
+
+func TestNoWordLetsCopiesGoOnThatALaterHostShowsToBeOld(t *testing.T) {
+	w := movedPool()
+	w.change("c:1", func(h *Holding) { h.Former = []map[string]string{{"c4": "d:1"}} })
+	w["d:1"] = Holding{Holding: replica.Holding{Standing: replica.Blank, Had: reach(2, 13)}}
+	if err := w.survey("c4").Check(); err == nil || !strings.Contains(err.Error(), "lack writes that c4") {
+		t.Error(err)
+	}
+}
+
+// Each word reaches only some of the copies, and the operator tries again from any host.
+func TestMostVotersGoOnButNeverMostWithShortLogs(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		members, w, longest := map[string]string{}, world{}, uint64(0)
+		for i := range 1 + random.IntN(5) {
+			name, has := fmt.Sprint("c", i+1), reach(2, 10+random.Uint64N(3))
+			members[name], longest = name+":1", max(longest, has.End.Index)
+			w[name+":1"] = Holding{Holding: replica.Holding{Standing: replica.Copied, Group: 7, Votes: true, Has: has, Had: has, Members: members, Voters: members}}
+		}
+		for fit, short, tries := 0, 0, 0; 2*fit <= len(w); tries++ {
+			own := fmt.Sprint("c", 1+random.IntN(len(w)))
+			s := Take(Host{own, members[own]}, nil, func(host Host) (Holding, error) { return w[host.Address], nil })
+			if tries > 1000 {
+				t.Fatalf("seed %d: only %d of %d go on: %v", seed, fit, len(w), s.Check())
+			}
+			for _, f := range s.Released() {
+				if s.Check() == nil && random.IntN(2) == 0 {
+					w.change(f.Address, func(h *Holding) { h.Standing = replica.Fit })
+					if fit++; f.answer.Has.End.Index < longest {
+						short++
+					}
+				}
+			}
+			if 2*short > len(w) {
+				t.Fatalf("seed %d: %d of %d go on with short logs, and can elect a leader", seed, short, len(w))
+			}
+		}
 	}
 }
 

@@ -75,6 +75,9 @@ func (h History) compare(other History) int {
 	return 0
 }
 
+// ForksFrom reports that the two have committed different entries at some index.
+func (h History) ForksFrom(other History) bool { return h.compare(other) != 0 }
+
 // overlaps reports that both tell of some entry, so that they can be compared.
 func (h History) overlaps(other History) bool {
 	return len(h.Reigns) > 0 && len(other.Reigns) > 0 && max(h.Reigns[0].From, other.Reigns[0].From) <= min(h.Through, other.Through)

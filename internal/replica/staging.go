@@ -24,6 +24,8 @@ type Holding struct {
 	WentBack bool
 	// Has is where its log ends, and Had where its tally says that it did.
 	Has, Had Reach
+	// History is that of the entries which it knows to be committed.
+	History History
 	// Applied is the last entry that its machine holds.
 	Applied uint64
 	// Epoch is the latest that its machine or its note knows of.
@@ -46,7 +48,7 @@ func (n *Node) Holding() Holding {
 	defer n.mu.Unlock()
 	_, end := n.log.Span()
 	return Holding{
-		Has: Reach{n.state.Group, end}, Had: n.talliedReach(),
+		Has: Reach{n.state.Group, end}, Had: n.talliedReach(), History: n.history(),
 		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
 		Votes: n.newest.seatOf(n.state.ID).votes(n.state.ID), WentBack: n.wentBack && n.standing() == Copied,
 		Epoch: max(n.note.Epoch, n.cfg.Timeline().Epoch), Voters: n.voters(),

@@ -50,7 +50,7 @@ func (s *sim) goOnFromCopies(m *member) {
 	for _, voter := range survey.Voters() {
 		names = append(names, voter.Name)
 	}
-	for _, voter := range survey.Voters() {
+	for _, voter := range survey.Released() {
 		if p := s.byAddress[voter.Address].process; s.chance(0.7) {
 			p.do(func() { _ = p.node.GoOnFromCopies(names) })
 		}
