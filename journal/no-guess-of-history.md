@@ -11,7 +11,7 @@ Four known bugs were left, and each record showed two runs that the servers cann
 
 ## What was chosen
 
-**Copies wait for `tidepool recover`.** It takes the same survey as for a restore, and one function, `Survey.Check`, decides on both. A coordinator stands in the way if it is silent, empty, damaged or unknown to the copies, or if its tally shows later writes than its copy has. The operator gives that up by name, but the copies that go on must be a majority [without any that is behind its tally](bugs/old-copies-bring-back-a-token.md), and every voter must show its log or its tally. A disk in doubt no longer writes its tally, so this evidence outlasts a restart.
+**Copies wait for `tidepool recover`.** It takes the same survey as for a restore, and one function, `Survey.Check`, decides on both. A coordinator stands in the way if it is silent, empty, damaged or unknown to the copies, or if its tally shows later writes than its copy has. The operator may give up a host without a vote by name, but [every voter must have a sound log](bugs/old-copies-bring-back-a-token.md). A disk in doubt no longer writes its tally, so this evidence outlasts a restart.
 
 **The copies keep their epoch.** Receipts, peers' marks and the bucket's marks therefore still catch an operator who is wrong.
 
