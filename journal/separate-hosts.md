@@ -12,6 +12,8 @@ One machine cannot answer these. The stand-ins for 400,000 machines need more co
 The first was tried on 16 hosts of 8 cores: one for the analysts, three coordinators, four with 32 gateways, and eight for the fleet. That is too few. These hosts pass their packets through a tunnel with one thread, which was full at 46,000 agents for each host.
 So the smallest set-up has a host of 2 cores for each gateway, and 40 of 4 cores for the fleet. The second question needs about ten hosts.
 
+The closing runs ask the first, third and fourth again of the code that is released, since the solver, the blocks, the gate and recovery have changed since. They use the same hosts as before, in three pools side by side.
+
 ## The surge
 
 Each run found faults that neither the simulator nor one machine had shown. The busy shares are the stand-ins' own. No run's results have been checked here against a local run.
@@ -55,7 +57,7 @@ The manual has [the figures](../docs/performance.md#the-main-job-on-080). `field
 
 - **`field` no longer loses its time to third votes.** A warm job took 2.13 runs a shard, but a stretch of 2.60. Its fleet was 93% busy at two thirds of its time and 77% at five sixths, and the last 1% took 28 s.
 - **The maps' values lag.** In the first job the fleet was idle for the last 50 s. No core was full, so we blamed an upload's small window over a long round trip. With that mended, a first job took 3.73 in place of 3.65, and its result was not checked.
-  The coordinators' network tunnels then took 78 to 90% of their one thread. They store every sum and serve it for the next, and did two fifths of the adding beside six keepers. So more keepers cannot help until sums on the way stay with the keepers. Giving added keepers four times a coordinator's share (17606471) gained nothing: 3.90 and 3.69, both equal to their replays.
+  The coordinators' network tunnels then took 78 to 90% of their one thread. They store every sum and serve it for the next, and did two fifths of the adding beside six keepers. So more keepers cannot help until sums on the way stay with the keepers. Giving added keepers four times a coordinator's share (17606471) gained nothing: 3.90 and 3.69, both equal to their replays. So that rule, of 88f1ea0d, is gone.
 - **The first day ended after 200 s,** refused for lack of room on disks of 23 GiB that held 100 MB. A booking took no account of larger pages. The second day ran to its end. Its slowest variant had 0.89 of the mean, before a young sweep's blocks were let grow.
 
 ## The day's mix

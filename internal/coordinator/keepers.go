@@ -149,26 +149,21 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 			}
 		}
 	}
-	var added map[string]keeper.Greeting
 	// Small values are best read where they are.
 	if task.Product.MayPut() && !slices.ContainsFunc(task.Plans, keeper.Plan.HasSmallValues) {
-		added = r.added.up(r.config.Date())
+		added := r.added.up(r.config.Date())
 		maps.DeleteFunc(added, func(_ string, g keeper.Greeting) bool { return g.ContractVersion < j.VersionNeeded() })
 		names = append(names, slices.Sorted(maps.Keys(added))...)
 	}
 	k.turn++
 	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])
-	weight := coordinatorsWeight(task, added, r.config.Cores*voters)
 	load := func(name string) int {
-		switch _, isAdded := added[name]; {
-		case isAdded:
-			return k.tasks[name]
-		case name != status.Name:
-			return weight*(k.tasks[name]+1) - 1
-		case isSlight(task):
+		if name == status.Name && isSlight(task) {
 			return -1
+		} else if name == status.Name {
+			return 2*k.tasks[name] + 1 // it has the votes to count too
 		}
-		return 2*weight*(k.tasks[name]+1) - 1 // it has the votes to count too
+		return k.tasks[name]
 	}
 	lag := func(name string) time.Duration {
 		if task.Applied == 0 { // it need not wait for the log
@@ -184,20 +179,6 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 		panel.Writer = status.Name // it alone keeps track of what the bucket holds
 	}
 	return panel
-}
-
-// coordinatorsWeight returns how many tasks of an added keeper count as one of a coordinator. Only coordinators store
-// the sums, which fills their links. So voters' values go to the others, as far as those have the cores.
-func coordinatorsWeight(task *keeper.Task, added map[string]keeper.Greeting, coordinatorsCores int) int {
-	const most = 4
-	if !slices.ContainsFunc(task.Plans, func(plan keeper.Plan) bool { return plan.Sent != nil }) {
-		return 1
-	}
-	cores := 0
-	for _, greeting := range added {
-		cores += greeting.Cores
-	}
-	return min(1+(most-1)*cores/max(coordinatorsCores, 1), most)
 }
 
 // isSlight reports whether a task costs the leader less than to ask another for it would.

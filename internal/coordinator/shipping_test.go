@@ -72,18 +72,3 @@ func TestTheParcelOfASessionThatHasEndedIsDropped(t *testing.T) {
 		t.Errorf("the gateway is told to drop %v", dropped)
 	}
 }
-
-func TestAddedKeepersTakeMostOfTheVotersValuesIfTheyHaveTheCores(t *testing.T) {
-	for cores, want := range map[int]int{1: 8, 8: 11} {
-		m := newMapsRig(t, 1)
-		m.core.config.Cores = 8
-		m.core.HearKeeper("k1", keeper.Greeting{Cores: cores, ContractVersion: m.job().VersionNeeded()}, m.core.config.Date())
-		pool, plans := &m.core.reign.keeperPool, []keeper.Plan{{Sent: []keeper.Sent{{}}}}
-		for range 12 {
-			pool.newChore(m.job(), keeper.Intake, plans, nil)
-		}
-		if got := pool.keepers.tasks["k1"]; got != want {
-			t.Errorf("a keeper of %d cores has %d of 12 tasks, not %d", cores, got, want)
-		}
-	}
-}

@@ -64,9 +64,7 @@ func (s *stepper) signal() {
 	}
 }
 
-// do returns once the step has been taken.
-func (s *stepper) do(step func()) { s.doFrom(fromOthers, step) }
-
+// doFrom returns once the step has been taken.
 func (s *stepper) doFrom(source stepSource, step func()) {
 	var taken sync.WaitGroup
 	taken.Add(1)

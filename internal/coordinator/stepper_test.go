@@ -28,7 +28,7 @@ func TestStepsAreTakenOnceAndInOrderWhileAStepperStartsAndStops(t *testing.T) {
 						}
 					}
 					if number%3 == 0 {
-						s.do(step)
+						s.doFrom(fromOthers, step)
 					} else {
 						s.post(step)
 					}
@@ -49,7 +49,7 @@ func TestOtherStepsAreTakenWhileOneWorksAside(t *testing.T) {
 	s.keepRunning(ctx)
 	var other bool
 	s.post(func() {
-		s.aside(func() { s.do(func() { other = true }) }) // or it would hang
+		s.aside(func() { s.doFrom(fromOthers, func() { other = true }) }) // or it would hang
 		stop()
 	})
 	if s.run(ctx); !other {
@@ -73,7 +73,7 @@ func TestStepsGetMostOfTheTimeBesideACrowdOfRequestsButNotAll(t *testing.T) {
 		for range steps {
 			s.post(func() { time.Sleep(time.Millisecond) })
 		}
-		s.do(func() {
+		s.doFrom(fromOthers, func() {
 			if lock.turns < 9 || lock.turns > 12 {
 				t.Errorf("%d steps of 1 ms took %d turns, want about 10", steps, lock.turns)
 			}
@@ -94,7 +94,7 @@ func TestTheLogsStepsDoNotEachWaitForAllOthers(t *testing.T) {
 		for range others {
 			all.Go(func() {
 				for ctx.Err() == nil {
-					s.do(func() {
+					s.doFrom(fromOthers, func() {
 						if taken++; ctx.Err() == nil {
 							time.Sleep(time.Millisecond)
 						}
@@ -113,7 +113,7 @@ func TestTheLogsStepsDoNotEachWaitForAllOthers(t *testing.T) {
 
 		// The entry that was to come never does.
 		time.Sleep(others * time.Millisecond)
-		s.do(func() {
+		s.doFrom(fromOthers, func() {
 			if taken < othersTaken+others {
 				t.Errorf("only %d steps were taken once the log had stopped", taken-othersTaken)
 			}
