@@ -60,6 +60,7 @@ func (f *Flood) cutBands() {
 func (f *Flood) pass(first, steps int) {
 	s := f.solver
 	s.waiting = 0
+	f.edges.feed()
 	for turn := range len(f.bands) + steps - 1 {
 		for step := max(turn-len(f.bands)+1, 0); step <= min(turn, steps-1); step++ {
 			b := &f.bands[turn-step]

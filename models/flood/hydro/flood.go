@@ -212,6 +212,7 @@ func (f *Flood) advance(end float64) {
 	if f.bores.running { // an inflow may be about to start
 		soon = max(soon, f.Seconds+s.dt)
 	}
+	f.edges.feed()
 	s.dt = s.stableStep(f.edges.expectedDepth(soon, f.size), slowed)
 	steps := f.pace.next(s.dt, s.settings.Alpha*s.terrain.CellSize/s.dt)
 	next := f.Seconds + float64(steps)*s.dt

@@ -5,13 +5,13 @@ import (
 	"testing"
 )
 
-// slantingDepth floods a straight channel with sheer sides, on cells of 5 m, with Manning's flow for a depth of 1 m.
-// It returns the mean depth along a stretch of its middle.
-func slantingDepth(width, degrees float64, parts int) (mean float64) {
-	const columns, side, slope, manning = 48, 5, 0.01, 0.035
+// slantingDepths floods a straight channel with sheer sides, on cells of 5 m, with Manning's flow for a depth of 1 m.
+// It returns the depth in its middle, in each column.
+func slantingDepths(width, degrees, slope float64, parts int) (depths []float64) {
+	const columns, side, manning = 48, 5, 0.035
 	sin, cos := math.Sincos(degrees * math.Pi / 180)
 	middle := func(x float64) float64 { return 15 + (width/2+x*sin)/cos }
-	river := fedFromTheWest(columns, int(middle(columns*side)/side)+5, side, width*math.Sqrt(slope)/manning, slope, func(x, y float64) float64 {
+	river := fedFromTheWest(columns, int((middle(columns*side)+width)/side)+3, side, width*math.Sqrt(slope)/manning, slope, func(x, y float64) float64 {
 		if math.Abs(y-middle(x))*cos > width/2 {
 			return 8
 		}
@@ -19,10 +19,10 @@ func slantingDepth(width, degrees float64, parts int) (mean float64) {
 	})
 	river.Settings.Manning = manning
 	_, depth := floodOn(river, parts, 0)
-	for column := 12; column < 30; column++ {
-		mean += depth(int(middle((float64(column)+0.5)*side)/side)*columns+column) / 18
+	for column := range columns {
+		depths = append(depths, depth(int(middle((float64(column)+0.5)*side)/side)*columns+column))
 	}
-	return mean
+	return depths
 }
 
 // Friction alone makes a staircase deeper than a straight channel, by more the more it slants.
@@ -30,7 +30,11 @@ func TestANarrowSlantingChannelHasNoGaps(t *testing.T) {
 	for degrees, most := range map[float64]float64{10: 1.2, 20: 1.25, 30: 1.32} {
 		for _, width := range []float64{10, 12} {
 			for parts := 1; parts <= 3; parts++ {
-				if depth := slantingDepth(width, degrees, parts); depth < 1 || depth > most {
+				depth := 0.0
+				for _, each := range slantingDepths(width, degrees, 0.01, parts)[12:30] {
+					depth += each / 18
+				}
+				if depth < 1 || depth > most {
 					t.Errorf("a channel of %v m at %v°, in cells of %d, is %.2f times Manning's depth", width, degrees, parts, depth)
 				}
 			}

@@ -74,10 +74,10 @@ func (s *solver) carrySpeeds(blocks []int32) {
 // findPassed finds the b² with which water leaves each cell, and clears s.brought.
 func (s *solver) findPassed(blocks []int32, passed vec.Plane) {
 	depth, brought, east, south := vec.Over(s.depth), vec.Over(s.brought), vec.Over(s.speed[eastward]), vec.Over(s.speed[southward])
-	zero, free, coasted := vec.Of(0), vec.Of(s.freeGain()), vec.Of(float32(s.terrain.CellSize/coastingDepths))
+	fed, zero, free, coasted := vec.Over(s.fed), vec.Of(0), vec.Of(s.freeGain()), vec.Of(float32(s.terrain.CellSize/coastingDepths))
 	for _, block := range blocks {
 		at := int(block)
-		h, had := vec.Larger(depth.Load(at), zero), brought.Load(at).Mul(arriving(east, at, 1, zero).Add(arriving(south, at, s.stride, zero)))
+		h, had := vec.Larger(depth.Load(at), zero), brought.Load(at).Mul(arriving(east, at, 1, zero).Add(arriving(south, at, s.stride, zero)).Add(fed.Load(at)))
 		own := leaving(east, at, 1, zero).Add(leaving(south, at, s.stride, zero))
 		kept := own.Mul(free).Add(vec.Keep(had.Greater(zero), had.Sub(own.Mul(free)).Mul(h).Div(h.Add(coasted))))
 		passed.Store(at, vec.Larger(kept, own))
@@ -101,11 +101,11 @@ func (s *solver) sumPassed(blocks []int32, passed vec.Plane, axis, ahead int) {
 	}
 }
 
-// averageBrought divides those sums by the flows. Water that comes by no face, as from an inflow or the sea, counts as uniform flow.
-// A cell whose water is mostly such has no limit.
+// averageBrought divides those sums by the flows. Water that comes by no face counts as uniform flow, at the speed of its [Source].
+// If it has none, as when it rains, that is the cell's own speed, and a cell whose water is mostly such has no limit.
 func (s *solver) averageBrought(blocks []int32) {
 	brought, east, south := vec.Over(s.brought), vec.Over(s.speed[eastward]), vec.Over(s.speed[southward])
-	eastFlow, southFlow := vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
+	eastFlow, southFlow, fed := vec.Over(s.flow[eastward]), vec.Over(s.flow[southward]), vec.Over(s.fed)
 	zero, floor, free, most := vec.Of(0), vec.Of(thinnest), vec.Of(s.freeGain()), vec.Of(mostBrought)
 	for _, block := range blocks {
 		at := int(block)
@@ -113,9 +113,10 @@ func (s *solver) averageBrought(blocks []int32) {
 		in := vec.Larger(w, zero).Add(vec.Larger(zero.Sub(e), zero)).Add(vec.Larger(n, zero).Add(vec.Larger(zero.Sub(so), zero)))
 		added := vec.Larger(e.Sub(w).Add(so.Sub(n)), zero)
 		own := leaving(east, at, 1, zero).Add(leaving(south, at, s.stride, zero))
-		mean := brought.Load(at).Add(added.Mul(own).Mul(free)).Div(in.Add(added).Add(floor))
-		came := arriving(east, at, 1, zero).Add(arriving(south, at, s.stride, zero))
-		brought.Store(at, vec.Keep(in.Greater(added), vec.Smaller(mean.Div(came.Add(floor)), most)))
+		isFed := fed.Load(at).Greater(zero)
+		mean := brought.Load(at).Add(added.Mul(vec.Select(isFed, fed.Load(at), own)).Mul(free)).Div(in.Add(added).Add(floor))
+		came := arriving(east, at, 1, zero).Add(arriving(south, at, s.stride, zero)).Add(fed.Load(at))
+		brought.Store(at, vec.Keep(in.Greater(added).Or(isFed), vec.Smaller(mean.Div(came.Add(floor)), most)))
 	}
 }
 
@@ -134,13 +135,13 @@ func spareInNeck(paid, speed, neck vec.F) vec.F {
 func (s *solver) limitSpeeds(open []int32, axis, ahead, aside int, followed float32) {
 	depth, brought, speeds, cross := vec.Over(s.depth), vec.Over(s.brought), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
 	faces, ground, zero, one, floor, slack := vec.Over(s.faces), vec.Over(s.ground), vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(leeway)
-	charges := vec.Over(s.charge[axis])
+	charges, fed := vec.Over(s.charge[axis]), vec.Over(s.fed)
 	for _, block := range open {
 		at := int(block)
 		last := speeds.Load(at)
 		forward := last.Greater(zero)
-		paid := vec.Select(forward, brought.Load(at).Mul(arriving(speeds, at, ahead, zero).Add(arriving(cross, at, aside, zero))),
-			brought.Load(at+ahead).Mul(arriving(speeds, at+ahead, ahead, zero).Add(arriving(cross, at+ahead, aside, zero))))
+		paid := vec.Select(forward, brought.Load(at).Mul(arriving(speeds, at, ahead, zero).Add(arriving(cross, at, aside, zero)).Add(fed.Load(at))),
+			brought.Load(at+ahead).Mul(arriving(speeds, at+ahead, ahead, zero).Add(arriving(cross, at+ahead, aside, zero)).Add(fed.Load(at+ahead))))
 		if neck := zero.Sub(groundOf(ground, at, axis).Load(crest)); vec.Any(neck.Greater(zero)) {
 			paid = paid.Add(vec.Keep(neck.Greater(zero), spareInNeck(paid, last, neck)))
 		}

@@ -13,7 +13,7 @@ import (
 const (
 	gravity = 9.80665
 
-	coastingDepths, freeGain, mostBrought = 150, 3, 32
+	coastingDepths, freeGain, mostBrought, slantShare = 150, 3, 32, 0.5
 )
 
 // Flood is the water on a river that has one roughness, and no sea or rain.
@@ -25,6 +25,7 @@ type Flood struct {
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
 	faces             [2][]hydro.Face
 	necks             [2][]float64
+	sources           []hydro.Source
 	brought           []float64 // the square of the speed that each cell's water has paid for
 }
 
@@ -32,6 +33,9 @@ type Flood struct {
 func New(r *hydro.River) *Flood {
 	field := func() []float64 { return make([]float64, len(r.Terrain.Bed)) }
 	f := &Flood{Depth: field(), river: r, brought: field(), speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
+	for _, inflow := range r.Inflows {
+		f.sources = append(f.sources, r.Terrain.Source(inflow.Cells))
+	}
 	for axis := range f.faces {
 		for cell := range r.Terrain.Bed {
 			face, open := r.Terrain.Face(cell, axis, &r.Settings)
@@ -167,6 +171,7 @@ func (f *Flood) carrySpeeds() {
 	t := &f.river.Terrain
 	cells := make([]struct {
 		in, out, sum float64
+		fed          float64
 		came         [2]float64 // the square of the fastest inflow on each axis
 	}, len(t.Bed))
 	own := func(cell int) float64 { return f.leaving(cell, 0) + f.leaving(cell, 1) }
@@ -189,12 +194,37 @@ func (f *Flood) carrySpeeds() {
 			cells[to].came[axis] = max(cells[to].came[axis], f.speed[axis][cell]*f.speed[axis][cell])
 		}
 	}
-	for cell, c := range cells {
-		f.brought[cell] = 0
-		if added := max(c.out-c.in, 0); c.in > added {
-			f.brought[cell] = min((c.sum+added*freeGain*own(cell))/(c.in+added), mostBrought*(c.came[0]+c.came[1]))
+	added := func(cell int) float64 { return max(cells[cell].out-cells[cell].in, 0) }
+	for _, source := range f.sources {
+		fed := f.streamOf(source, added)
+		for _, cell := range source.Cells {
+			cells[cell].fed = fed
 		}
 	}
+	for cell, c := range cells {
+		f.brought[cell] = 0
+		if added := added(cell); c.in > added || c.fed > 0 && c.in+added > 0 {
+			f.brought[cell] = min((c.sum+added*freeGain*cmp.Or(c.fed, own(cell)))/(c.in+added), mostBrought*(c.came[0]+c.came[1]+c.fed))
+		}
+	}
+}
+
+// streamOf returns the square of the speed at which a source's water arrives.
+func (f *Flood) streamOf(source hydro.Source, added func(cell int) float64) float64 {
+	sum := func(cells []int, of func(cell int) float64) (total float64) {
+		for _, cell := range cells {
+			total += of(cell)
+		}
+		return total
+	}
+	depth, film := func(cell int) float64 { return max(f.Depth[cell], 0) }, f.river.Settings.DryDepth
+	held := sum(source.Cells, depth)
+	section := max(held/float64(len(source.Cells))*source.Length, sum(source.Around, depth)/source.Side)
+	speed, aside := sum(source.Cells, added)/(section+film), 0.0
+	if source.Around == nil {
+		aside = sum(source.Cells, func(cell int) float64 { return f.flow[source.Along][cell] }) / (held + film)
+	}
+	return speed*speed + slantShare*min(aside*aside, speed*speed)
 }
 
 // weirSpeed returns the most flow, ÷ the head, that can pass a crest from water of some depth.
