@@ -13,6 +13,9 @@ import (
 //
 // No rise tells where a pool will stop. One that is lifted too high spills into hollows that should stay dry, and those never
 // drain. But water that is still rising is below its last level. So a skip stands only if its pools go on rising, and is else undone.
+//
+// Water outside those pools runs ahead of the clock or behind it. A flood that settles forgets that, and one that is cut
+// would not. So that one is solved again from before its first skip, and has the bits of a flood that never skipped.
 const (
 	// A skip stands for at most mostSkipped stretches of settlingSeconds, and raises no pool by over mostSkippedRise metres.
 	mostSkipped, mostSkippedRise = 14, 0.05
@@ -33,6 +36,8 @@ type creep struct {
 	balance     Balance   // likewise at that start
 	stretches   int       // since the last skip
 	undone      int       // how often the next skip is halved
+
+	first *snapshot // from before the first skip that stood
 
 	// While a skip is on trial, these are the flood as it was, and the pools that were lifted.
 	unskipped *snapshot
@@ -76,13 +81,19 @@ func (f *Flood) judgeSkip(c *creep) {
 		return
 	}
 	if slices.ContainsFunc(c.lifted, func(p pool) bool { return c.hasStopped(f.solver, p) }) {
-		steps, shared := f.Steps, f.SharedSteps
-		*f = *c.unskipped.resume(f.river)
-		f.Steps, f.SharedSteps, c.stretches, c.undone = steps, shared, 0, c.undone+1
-	} else {
-		c.undone = max(c.undone-1, 0)
+		f.goBack(c.unskipped)
+		c.stretches, c.undone = 0, c.undone+1
+	} else if c.undone = max(c.undone-1, 0); c.first == nil {
+		c.first, c.room = c.unskipped, nil
 	}
 	c.unskipped, c.lifted = nil, nil
+}
+
+// goBack forgets all since a snapshot, but for the work.
+func (f *Flood) goBack(to *snapshot) {
+	undone, shared := f.UndoneSteps+f.Steps-to.flood.Steps, f.SharedSteps
+	*f = *to.resume(f.river)
+	f.UndoneSteps, f.SharedSteps = undone, shared
 }
 
 // hasStopped is for a pool at the end of its trial. One that was too high may have fallen so quickly that it is now swinging back.
@@ -111,7 +122,7 @@ func (f *Flood) skipAtMost(c *creep, left float64) bool {
 	stored := (entered - (f.Exited - c.balance.Exited)) / f.edges.area
 	stretches := math.Floor(math.Ldexp(min(left, mostSkipped, mostSkippedRise/itsRise), -c.undone))
 	length := f.snapshotLength()
-	if largest == 0 || pooled < pooledShare*stored || stretches < 1 || 4*uint64(length) > s.terrain.SnapshotBytes() {
+	if largest == 0 || pooled < pooledShare*stored || stretches < 1 || 2*4*uint64(length) > s.terrain.SnapshotBytes() {
 		return false
 	}
 	c.room = slices.Grow(c.room[:0], length)[:length]

@@ -33,12 +33,13 @@ func TestAFloodSkipsAheadWhileItsPolderFills(t *testing.T) {
 		skipped := river.Flood(60)
 		river.Seconds = river.MostSeconds // and no flood skips before its least length
 		plain := river.Flood(60)
-		apart, most := farthestApart(len(river.Terrain.Bed), skipped.Depth, plain.Depth), 0.002
-		if !plain.Settled() { // its water is then an hour's rise late at most
-			most = plain.Rising
+		apart, steps, most := farthestApart(len(river.Terrain.Bed), skipped.Depth, plain.Depth), skipped.Steps+skipped.UndoneSteps, plain.Steps/2
+		if skipped.Seconds == river.MostSeconds { // it was cut, and so solved again
+			most += plain.Steps
 		}
-		if !(apart < most) || 2*skipped.Steps > plain.Steps || math.Abs(skipped.Lost()) > 1e-6 || math.Abs(float64(len(skipped.History))-skipped.Seconds/600) > 1 {
-			t.Errorf("seed %d: %.4f m apart after %d steps for %d, with %+v for %+v", seed, apart, skipped.Steps, plain.Steps, skipped.Balance, plain.Balance)
+		t.Log(seed, skipped.Seconds/3600, steps, plain.Steps, apart)
+		if !(apart < 0.002) || steps > most || math.Abs(skipped.Lost()) > 1e-6 || math.Abs(float64(len(skipped.History))-skipped.Seconds/600) > 1 {
+			t.Errorf("seed %d: %.4f m apart after %d steps for %d, with %+v for %+v", seed, apart, steps, plain.Steps, skipped.Balance, plain.Balance)
 		}
 	}
 }
@@ -92,16 +93,19 @@ func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
 
 var cutFloods = flag.Int("cut-floods", 30, "how many made-up sites to flood for 96 hours, with the skip and without")
 
-// A study's error of cut floods is what their water adds when they are run on. A skip must move no depth by more than that.
-func TestASkipMovesACutFloodByLessThanItsStatedError(t *testing.T) {
+func TestASkipMovesNoCutFlood(t *testing.T) {
 	tier.Numerical(t)
-	for seed := range uint64(*cutFloods) {
+	cases := [][2]int{{170, 3}, {164, 1}, {92, 2}} // which a skip once moved by more than their stated errors
+	for seed := range *cutFloods {
 		for parts := 1; parts <= 3 && seed%3 > 0; parts++ { // floods on the smallest cells settle
-			t.Run(fmt.Sprint(seed, parts), func(t *testing.T) {
-				t.Parallel()
-				checkCutFlood(t, seed, parts)
-			})
+			cases = append(cases, [2]int{seed, parts})
 		}
+	}
+	for _, c := range cases {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			checkCutFlood(t, uint64(c[0]), c[1])
+		})
 	}
 }
 
@@ -112,16 +116,11 @@ func checkCutFlood(t *testing.T, seed uint64, parts int) {
 	if skipped.Seconds < river.MostSeconds {
 		return
 	}
-	var atEnd []float64
-	for cell := range river.Terrain.Bed {
-		atEnd = append(atEnd, depth(cell))
-	}
-	skipped.RunOn()
 	river.Seconds = river.MostSeconds
 	_, plain := floodOn(river, parts, flow)
-	for cell, got := range atEnd {
-		if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
-			t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m with no skip", cell, got, stated, plain(cell))
+	for cell := range river.Terrain.Bed {
+		if math.Abs(depth(cell)-plain(cell)) > 0.002 {
+			t.Fatalf("cell %d is %.4f m deep, and %.4f m with no skip", cell, depth(cell), plain(cell))
 		}
 	}
 }
