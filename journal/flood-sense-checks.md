@@ -50,7 +50,7 @@ and 2% for the 1,000-year loss, where following the buildings had 0.1% and 0.2%.
 ## When a flood ends
 
 A flood is *steady* if nothing in it follows a [series](../docs/flood-data.md#rivers-rain-and-the-coast). It starts dry, its inflows rise for `ramp_hours` and then hold, and it is read at its end.
-That is after `duration_hours` or, without that key, after 12 hours and then as long as it takes to settle and to rise nowhere by 0.2 mm an hour, up to 96. While a level pool fills steadily, the flood skips ahead by up to 5 cm of its rise at a time, unless it has a breach or a culvert. If it is still filling at its end, that may move its depths by up to about 2 cm, which is usually well inside [the error of cut floods](../docs/flood-model.md#the-errors-of-a-loss). A polder may take months to fill through a culvert, so a steady flood with one needs that key. From its third hour, its deepest water is given more inertia, which allows longer steps and does not move a settled level.
+That is after `duration_hours` or, without that key, after 12 hours and then as long as it takes to settle and to rise nowhere by 0.2 mm an hour, up to 96. A polder may take months to fill through a culvert, so a steady flood with one needs that key. From its third hour, its deepest water is given more inertia, which allows longer steps and does not move a settled level.
 Any other flood is read at each cell's highest. It lasts as long as its series, and then goes on without rain until it has settled, since water may still be spreading behind a bank.
 Meanwhile a flow or a sea that was still falling recedes to its lowest value in the series. A flood goes on only if every flow, surge and rain has fallen to within a tenth of its range from its lowest, and you have not set `duration_hours`.
 A flow must also end under a quarter of its peak. If it never comes under a tenth of that peak, it must have levelled off.

@@ -24,7 +24,7 @@ The local-inertial scheme leaves out the head that it takes to speed water up. A
 | A sub-grid's crest allows for its slant only once | A diagonal levee passed 0.68 to 0.76. |
 | The drag is held near what a steady flow needs | Peaks in tidal estuaries moved by up to 4 cm with the step. This came together with the longer memory. |
 | The paid speed is kept as a multiple of the arriving one | As a multiple of the leaving one, a brook's mouth swung between 0.9 and 2.6 m/s at each survey. As a plain speed it lagged a rising torrent, whose peaks moved by 1 m with the step. |
-| A cell that an inflow feeds has no limit | Its limit came and went with a trickle from the side, and its peak moved by 1.6 m. |
+| An inflow's or the sea's water arrives as one stream | With only its faces to go by, a fed cell's limit came and went with a trickle from the side, and its peak moved by 1.6 m. With no limit, [a gap beside it passed too much](bugs/gap-beside-an-inflow-passes-too-much.md). |
 | A whole survey moves a face's charge only a quarter of the way | A winding river rocked by a centimetre for ever, and its study was refused as unsettled. With that quarter at every survey, a bore's peak moved by 0.1 m. |
 | The speed is carried two cells at each survey | With one, a gap at Muncie took hold late, and the average loss was 0.14% from the oracle's. With two it is 0.07%, and with four 0.06%. |
 | Room for three times the speed's square, on the terrain's own cells | With twice, gaps passed 0.98 to 1.05. But a river was charged at the corners of its cells, once those were cut in nine, and the study's error of the cells was 3.4 times the change that it was tested against. With four times, a gap passed 1.20. |
@@ -44,7 +44,7 @@ Each gap's figure is its flow ÷ the most that Bernoulli allows.
 
 The roughness was not fitted again. The oracle has the same rule, written plainly, and no longer takes anything from the search. The two now agree less closely at Muncie, within 7 mm where they were within 1.6, since the oracle carries the speed at every step.
 
-In a profile of two floods at Muncie, with one cell carried at each survey, the rule took about 7% of the time. The second cell should add 5%. It takes 12 bytes for each cell.
+In a profile of two floods at Muncie, with one cell carried at each survey, the rule took about 7% of the time. The second cell should add 5%. It takes 16 bytes for each cell.
 
 These are the demo's five floods on halved cells, which are its longest shards. The steps are exact. The times are of one run each, under Node's WebAssembly on a crowded machine.
 

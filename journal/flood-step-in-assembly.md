@@ -35,7 +35,7 @@ Muncie's floods take 0.87 to 0.95 of their time with it. I expected more: the fi
 | Blocks that have stopped changing rest until a neighbour changes | 9.8 | 28.7 | 0.9 mm |
 | [Level pools skip ahead](flood-waits.md) | 7.7 | 22.0 | 19 and 40 mm in two floods that are cut at 96 hours, and otherwise 1.2 mm |
 
-Skipping stays, since it also helps where a whole polder is rising. Resting is the more exact, and could serve floods with culverts, which do not skip. Its code is in the commit "Let a steady flood's unchanging water rest while ponds fill".
+Skipping was chosen, since it also helps where a whole polder is rising, but it was [later removed](bugs/skip-moves-a-cut-flood.md). Resting is the more exact, and is the one to try again. Its code is in the commit "Let a steady flood's unchanging water rest while ponds fill".
 
 ## Beside SFINCS
 

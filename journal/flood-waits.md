@@ -47,7 +47,7 @@ Locally two jobs ran at once, so two slow shards could idle every other core. Jo
 
 Halved cells cost eight times as much, but two of five such floods took 20 s where the others took 2. Their cells were not the cause. A steady flood that has just topped a bank trickles into the land behind it, and runs on for up to 96 hours in place of 12, stepping its whole river.
 
-So a flood now skips ahead while level water rises steadily. These are twelve such floods at Muncie, against the same with no skip.
+So for a time a flood skipped ahead while level water rose steadily. That [moved floods that are cut, and was removed](bugs/skip-moves-a-cut-flood.md); the rest of this section is its record. These are twelve such floods at Muncie, against the same with no skip.
 
 | A skip raises | Steps | Worst depth at a building | Worst loss |
 |---|---|---|---|
@@ -79,7 +79,7 @@ A skip lifts only the pools that rise steadily, and the clock goes by all the wa
 
 Taking no pool to be slowing was as exact, but a polder that meets its river then took over half of the steps. Solving a cut flood again with no skip would be exact, but those are a study's longest shards.
 
-This is no proof. `-cut-floods 240` gives `TestASkipMovesACutFloodByLessThanItsStatedError` 480 floods, of which about a third are cut. Three have a cell outside the stated error, and those [differ by 4, 9 and 18 mm](bugs/skip-moves-a-cut-flood.md).
+This is no proof. `-cut-floods 240` gives `TestACutFloodIsWithinItsStatedError` 480 floods, of which about a third are cut. Three have a cell outside the stated error, and those [differ by 4, 9 and 18 mm](bugs/skip-moves-a-cut-flood.md).
 
 ## The forecast
 

@@ -8,4 +8,6 @@
 
 **Fix.** A skip is on trial for half an hour. Unless each pool that it lifted is then still rising, and no lower than it was lifted, the flood goes back to a snapshot, and tries half as far. No hollow is wet now, at 600 further sites either. Without that second condition, two of 300 took up to 7 mm. With the first alone, seven of the 90 floods differed from the unskipped by 5 to 18 mm, and all of those were still filling when they were cut at 96 hours. On a sub-grid, such floods differed by up to 39 mm.
 
-**Test.** `TestASkipWetsNoHollowThatTheRiverCannotReach`, in `models/flood/hydro`.
+The skip was [later removed](skip-moves-a-cut-flood.md).
+
+**Test.** `TestAFloodWetsNoHollowThatItsRiverCannotReach`, in `models/flood/hydro`.

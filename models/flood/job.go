@@ -143,9 +143,6 @@ func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
 		if need += flood; site.Runoff || triesReaches {
 			need += terrain.SnapshotBytes()
 		}
-		if site.River.Steady { // it may undo a skip
-			need += terrain.SnapshotBytes()
-		}
 		if task == sim.Solve { // whose file is copied as it grows
 			years, _ := strconv.ParseUint(file.Args[1], 10, 64)
 			need += 3 * min(years*(1+reaches)*uint64(len(terrain.Bed))/2, contract.MaxFileBytes)

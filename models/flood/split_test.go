@@ -97,13 +97,8 @@ func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
 	for _, levee := range []float64{0, 0.8} {
-		whole, thirds := run(t, load(t, windingRiver(1, levee), nil), t.TempDir(), nil), load(t, windingRiver(3, levee), nil)
-		plan, err := Prepare(t.Context(), thirds, t.TempDir(), Local{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		average := total(priceLadder(floodsOf(plan.Scenarios[0].Flows), &thirds.Scenarios[0].Portfolio).parts(1)) / cents
-		moved, stated := math.Abs(average/whole.Scenarios[0].AverageAnnualLoss-1), *whole.Cells.SplitError
+		whole, thirds := run(t, load(t, windingRiver(1, levee), nil), t.TempDir(), nil), run(t, load(t, windingRiver(3, levee), nil), t.TempDir(), nil)
+		moved, stated := math.Abs(thirds.Scenarios[0].AverageAnnualLoss/whole.Scenarios[0].AverageAnnualLoss-1), *whole.Cells.SplitError
 		t.Logf("levee %v: moved %.3f, stated %.3f", levee, moved, stated)
 		if !(moved > 0.1 && moved < stated && stated < 2.5*moved) {
 			t.Errorf("with a levee of %v m, the loss moves by %.3f, and the study says %.3f", levee, moved, stated)

@@ -62,8 +62,6 @@ type Flood struct {
 	Steps int
 	// SharedSteps is how many of those it took over from another of its [Variants].
 	SharedSteps int
-	// UndoneSteps were taken beside those, after skips that were undone.
-	UndoneSteps int
 	Record
 	Breaches []Failure
 	Culverts []Passage
@@ -137,10 +135,7 @@ func (f *Flood) finish() {
 	r := f.river
 	f.runPast(r.Seconds)
 	f.runUntil(r.Seconds)
-	if first := f.settle(r.MostSeconds, r.maySkip()); first != nil && !f.isAtRest() {
-		f.goBack(first)
-		f.settle(r.MostSeconds, false)
-	}
+	f.settle(r.MostSeconds)
 	if r.Steady {
 		f.keepFastest(f.solver.reached.list())
 	}
@@ -149,26 +144,20 @@ func (f *Flood) finish() {
 
 // RunOn goes on with a flood that ended before it had settled, to show how much deeper its water would have come.
 // All else that is wanted of the flood must be read first.
-func (f *Flood) RunOn() { f.settle(SettlingEnd(f.Seconds), f.river.maySkip()) }
+func (f *Flood) RunOn() { f.settle(SettlingEnd(f.Seconds)) }
 
 // SettlingEnd returns the time by which a flood that has run for some seconds should have settled.
 func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, seconds+leastRunOn) }
 
-// settle goes on with no more rain. If the flood has skipped ahead, it returns how it stood before.
-func (f *Flood) settle(most float64, maySkip bool) *snapshot {
+// settle goes on with no more rain.
+func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	rise := new(creep)
-	for (rise.unskipped != nil || !f.isAtRest()) && f.Seconds < most {
-		if maySkip {
-			f.skip(rise, most)
-		}
+	for (!f.Settled() || f.creeps()) && f.Seconds < most {
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
-		f.judgeSkip(rise)
 	}
-	return rise.first
 }
 
-func (f *Flood) isAtRest() bool { return f.Settled() && (!f.river.Steady || f.Rising <= creepingRise) }
+func (f *Flood) creeps() bool { return f.river.Steady && f.Rising > creepingRise }
 
 func (f *Flood) volume() (cubicMetres float64) {
 	for _, block := range f.solver.reached.list() {

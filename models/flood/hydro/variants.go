@@ -13,7 +13,7 @@ const (
 	wholeSnapshots, mostSnapshotBytes = 16, 64 << 20
 )
 
-// SnapshotBytes returns the most memory that [Variants] take beside FloodBytes, and likewise a steady flood that skips ahead.
+// SnapshotBytes returns the most memory that [Variants] take beside FloodBytes.
 func (t *Terrain) SnapshotBytes() uint64 {
 	const planes = 8
 	return min(wholeSnapshots*4*planes*uint64(t.places()), mostSnapshotBytes)

@@ -32,7 +32,7 @@ type End struct {
 // comes from the package's testdata/oracle/NAME, unless the river or the oracle has changed since.
 func Solve(t testing.TB, name string, r *hydro.River, size float64) (end End) {
 	f, path := New(r), filepath.Join("testdata", "oracle", name)
-	question := sha256.Sum256(fmt.Append(bytes.Clone(equations), size, f.faces, f.necks, r.Terrain.Bed, r.Terrain.Columns, r.Terrain.CellSize,
+	question := sha256.Sum256(fmt.Append(bytes.Clone(equations), size, f.faces, f.necks, f.sources, r.Terrain.Bed, r.Terrain.Columns, r.Terrain.CellSize,
 		r.Settings.Alpha, r.Settings.Manning, r.Settings.DryDepth, r.Inflows, r.Outlets, r.Seconds))
 	if kept, err := os.ReadFile(path); err == nil && gob.NewDecoder(bytes.NewReader(kept)).Decode(&end) == nil && end.Question == question {
 		return end

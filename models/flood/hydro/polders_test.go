@@ -26,20 +26,16 @@ func besideAPolder(seed uint64) hydro.River {
 	return river
 }
 
-func TestAFloodSkipsAheadWhileItsPolderFills(t *testing.T) {
+func TestAFloodGoesOnUntilItsPolderIsFull(t *testing.T) {
 	for seed := range uint64(6) {
 		river := besideAPolder(seed)
 		river.MostSeconds, river.Watch = 96*3600, hydro.Watch{Seconds: 600}
-		skipped := river.Flood(60)
-		river.Seconds = river.MostSeconds // and no flood skips before its least length
-		plain := river.Flood(60)
-		apart, steps, most := farthestApart(len(river.Terrain.Bed), skipped.Depth, plain.Depth), skipped.Steps+skipped.UndoneSteps, plain.Steps/2
-		if skipped.Seconds == river.MostSeconds { // it was cut, and so solved again
-			most += plain.Steps
-		}
-		t.Log(seed, skipped.Seconds/3600, steps, plain.Steps, apart)
-		if !(apart < 0.002) || steps > most || math.Abs(skipped.Lost()) > 1e-6 || math.Abs(float64(len(skipped.History))-skipped.Seconds/600) > 1 {
-			t.Errorf("seed %d: %.4f m apart after %d steps for %d, with %+v for %+v", seed, apart, steps, plain.Steps, skipped.Balance, plain.Balance)
+		flood := river.Flood(60)
+		river.Seconds = river.MostSeconds
+		longest := river.Flood(60)
+		apart := farthestApart(len(river.Terrain.Bed), flood.Depth, longest.Depth)
+		if !(apart < 0.002) || math.Abs(flood.Lost()) > 1e-6 || math.Abs(float64(len(flood.History))-flood.Seconds/600) > 1 {
+			t.Errorf("seed %d: %.4f m apart, with %+v for %+v", seed, apart, flood.Balance, longest.Balance)
 		}
 	}
 }
@@ -75,8 +71,8 @@ func besideHollows(seed uint64) (river hydro.River, flow float64, hollows []int)
 	return river, flow, hollows
 }
 
-func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
-	seeds := []uint64{129, 297} // in which a polder falls back so quickly that it swings up again
+func TestAFloodWetsNoHollowThatItsRiverCannotReach(t *testing.T) {
+	seeds := []uint64{129, 297}
 	for seed := range uint64(32) {
 		seeds = append(seeds, seed)
 	}
@@ -91,11 +87,12 @@ func TestASkipWetsNoHollowThatTheRiverCannotReach(t *testing.T) {
 	}
 }
 
-var cutFloods = flag.Int("cut-floods", 30, "how many made-up sites to flood for 96 hours, with the skip and without")
+var cutFloods = flag.Int("cut-floods", 30, "how many made-up sites to flood for 96 hours")
 
-func TestASkipMovesNoCutFlood(t *testing.T) {
+// A study's error of cut floods is what their water adds when they are run on. One must be that near to a flood of the same fixed length.
+func TestACutFloodIsWithinItsStatedError(t *testing.T) {
 	tier.Numerical(t)
-	cases := [][2]int{{170, 3}, {164, 1}, {92, 2}} // which a skip once moved by more than their stated errors
+	cases := [][2]int{{170, 3}, {164, 1}, {92, 2}} // which skipping ahead once moved by more
 	for seed := range *cutFloods {
 		for parts := 1; parts <= 3 && seed%3 > 0; parts++ { // floods on the smallest cells settle
 			cases = append(cases, [2]int{seed, parts})
@@ -112,15 +109,20 @@ func TestASkipMovesNoCutFlood(t *testing.T) {
 func checkCutFlood(t *testing.T, seed uint64, parts int) {
 	t.Helper()
 	river, flow, _ := besideHollows(seed)
-	skipped, depth := floodOn(river, parts, flow)
-	if skipped.Seconds < river.MostSeconds {
+	cut, depth := floodOn(river, parts, flow)
+	if cut.Seconds < river.MostSeconds {
 		return
 	}
+	var atEnd []float64
+	for cell := range river.Terrain.Bed {
+		atEnd = append(atEnd, depth(cell))
+	}
+	cut.RunOn()
 	river.Seconds = river.MostSeconds
 	_, plain := floodOn(river, parts, flow)
-	for cell := range river.Terrain.Bed {
-		if math.Abs(depth(cell)-plain(cell)) > 0.002 {
-			t.Fatalf("cell %d is %.4f m deep, and %.4f m with no skip", cell, depth(cell), plain(cell))
+	for cell, got := range atEnd {
+		if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
+			t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m after a fixed time", cell, got, stated, plain(cell))
 		}
 	}
 }
