@@ -24,6 +24,8 @@ Over 200 seeds, every average, difference, return period and map held in at leas
 
 An end must now reach the true one, which comes from 16,000 other records. Some fell short in every seed, by up to 2% of the width. No margin allowed for the study's having only 2,000 records, so each end now lies further out by the 95% margin of its rank.
 
+In fast mode each end also moves out by the ladder's error, which every refit shares. Without that, the range of a creek's difference fell short in every seed, by 0.4% of its width.
+
 Two rules for the error of the cells were chosen on these sites. A figure that rests on one flood takes three times what halving does, since twice missed a coast's 25-year loss. And a map allows for a polder that fills between two of the floods, without which a quarter of one site's cells were missed.
 
 Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That has been mended](bugs/rarest-map-passes-its-cell-error.md).

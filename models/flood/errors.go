@@ -34,6 +34,10 @@ func (e Errors) addedUp() *Errors {
 	return &e
 }
 
+// withLadder returns a standard error whose 95% margin takes in the ladder's error too. A range needs
+// that, since every refit's loss lies on the same lines between solved floods, and so has their bias.
+func (e *Errors) withLadder(standardError float64) float64 { return standardError + e.Ladder/z95 }
+
 // biases is what a scenario's floods say of its average loss, in parts that can be set against another scenario's.
 type biases struct {
 	losses, ladder []float64 // of each building

@@ -31,7 +31,7 @@ func (r rareYears) less(other rareYears) rareYears {
 }
 
 // rangeOfMean is [widenedRange] for an average. Any rare years count in its range, so their error does if it is the smaller.
-func (r rareYears) rangeOfMean(refitted []float64, mean, standardError float64) *Range {
+func (r rareYears) rangeOfMean(refitted []float64, mean, standardError float64, errors *Errors) *Range {
 	parts, run := make([]float64, len(r.values)), make([]int32, len(r.values))
 	for i, value := range r.values {
 		parts[i], run[i] = float64(r.chances[i]*value), int32(i)
@@ -41,7 +41,7 @@ func (r rareYears) rangeOfMean(refitted []float64, mean, standardError float64) 
 			mean, standardError = total(parts), own
 		}
 	}
-	return widenedRange(refitted, mean, standardError)
+	return widenedRange(refitted, mean, errors.withLadder(standardError))
 }
 
 // unseenError returns the standard error that a mean over allYears has from values beyond any that its years met.

@@ -152,15 +152,15 @@ func (r *Results) addRanges(plan *Plan) {
 			for refit := range changes {
 				changes[refit] = averages[refit] - all[against].averages[refit]
 			}
-			s.Difference.Range = s.rare.less(r.Scenarios[against].rare).rangeOfMean(changes, s.Difference.Mean, s.Difference.StandardError)
+			s.Difference.Range = s.rare.less(r.Scenarios[against].rare).rangeOfMean(changes, s.Difference.Mean, s.Difference.StandardError, s.Difference.Errors)
 		}
 		if s.AverageAnnualLoss == 0 {
 			continue // another fit may bring larger floods, and these years cannot say what those would cost
 		}
-		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), s.rare.rangeOfMean(averages, s.AverageAnnualLoss, s.StandardError)
+		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), s.rare.rangeOfMean(averages, s.AverageAnnualLoss, s.StandardError, s.Errors)
 		s.Range.High = max(s.Range.High, outerRange(averages).High+float64(z95*all[i].highError))
 		for j, loss := range s.Losses {
-			s.Losses[j].Range = widenedRange(periodLosses[j], loss.Loss, loss.StandardError)
+			s.Losses[j].Range = widenedRange(periodLosses[j], loss.Loss, loss.Errors.withLadder(loss.StandardError))
 		}
 		orderRanges(s.Losses)
 	}
