@@ -34,9 +34,19 @@ And high assurances were too often wrong. The table is from 1,000 made-up record
 |---|---|---|---|---|
 | a river that might be the true one, as at first | 9, 6, 3 | 16, 10, 5 | 20, 13, 6 | 19, 14, 8 |
 | a record that misjudges the fit | 2, 0, 0 | 7, 1, 0 | 9, 2, 0 | 7, 1, 0 |
-| **both** | 6, 1, 0 | 12, 5, 0 | 13, 6, 0 | 13, 6, 0 |
+| both | 6, 1, 0 | 12, 5, 0 | 13, 6, 0 | 13, 6, 0 |
 
-Scaling each refit's miss by its own deviation was no better than the first. Muncie's assurances above are by the first. The ranges of the losses still read the refits only in the first way.
+Scaling each refit's miss by its own deviation was no better than the first. Reading both ways was still wrong, as a separate calculation with SciPy showed. This table has 4,000 records of 48 years for each river, and gives how many in 100 were assured of 90%. Each figure is good to about 1.
+
+| Method | Skew −1 | −0.475 | 0 | 0.3 | 0.8 | GEV, shape 0.1 | −0.1 | −0.25 |
+|---|---|---|---|---|---|---|---|---|
+| Bulletin 17B's limits | 8.3 | 11.8 | 16.8 | 21.2 | 28.4 | | | |
+| Refits, read both ways | 1.3 | 7.5 | 11.9 | 13.2 | 15.8 | 13.2 | 13.2 | 14.1 |
+| **Rivers that give this fit** | 10.9 | 11.5 | 11.4 | 10.3 | 10.3 | 10.8 | 9.7 | 9.3 |
+
+`chance/rivers.go` has the last. It takes 2,000 runs of luck, and for each finds the skew, deviation and mean that would give just the gauge's fit. At 95% it is wrong 4.6 to 6.5 times in 100, and at 99% 0.5 to 1.1. It is least exact in the middle: with a skew of −1 and 30 years, 57 in 100 are assured of 50%. It costs 13 sets of refits, so only a study with levees asks for it.
+
+A river's flood may lie past the end of the gauge's fit, where it has no return period. So the levee's water is read by the flood's size, along the last line of the ladder if need be. Muncie's assurances above are by the first method, and the ranges of the losses still read the refits in that way.
 
 The levels are read from the kept floods while the buildings' are. The seven maps would have needed no plumbing, but they lie a factor of two apart in period, and the level bends just where a levee is topped. Fast mode's 80 floods are closest there. Full mode has only its 15 reference floods, in which all peaks are equally rare.
 

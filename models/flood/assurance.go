@@ -58,7 +58,7 @@ func overCrests(levees []study.Levee, water *sim.WetCells) (heights []float64) {
 // A loading is a levee's water against the logarithm of the return period.
 type loading struct {
 	study.Levee
-	rarities, overCrest []float64
+	rarities, sizes, overCrest []float64
 	// outflanked is the rarity from which water comes round it.
 	outflanked float64
 }
@@ -67,7 +67,7 @@ func newLoading(levee study.Levee, index int, ladder []solved) loading {
 	l := loading{Levee: levee, outflanked: math.Inf(1)}
 	for _, flood := range ladder {
 		if rarity := rarityOf(flood.chance); len(l.rarities) == 0 || rarity > l.rarities[len(l.rarities)-1] {
-			l.rarities, l.overCrest = append(l.rarities, rarity), append(l.overCrest, flood.overCrests[index])
+			l.rarities, l.sizes, l.overCrest = append(l.rarities, rarity), append(l.sizes, flood.flow()), append(l.overCrest, flood.overCrests[index])
 		}
 	}
 	return l
@@ -99,27 +99,21 @@ func (l loading) holds(rarity float64) float64 {
 	return 1 - l.Fragility.Chance(l.Sides[0].Crest+over)
 }
 
-// raritiesOf returns, for each of some periods, how rare the gauge's own fit may take the true flood of that period to be.
-//
-// Each refit is read both ways: as a river that might have given the record, and as a record that misjudges a river like the fit.
-// The first alone is too hopeful, since a record that has missed the large floods also has refits that lack them.
-// The second alone is too gloomy. See journal/flood-measures.md.
-func (r refits) raritiesOf(periods []int) [][]float64 {
-	rarities := func(chances []float64) (all []float64) {
-		for _, chance := range chances {
-			all = append(all, rarityOf(chance))
-		}
-		return all
+// statesAssurance reports whether a study has levees and one gauge.
+func statesAssurance(s *study.Study) bool {
+	return len(s.Gauges()) == 1 && slices.ContainsFunc(s.Scenarios, func(scenario study.Scenario) bool { return len(scenario.Levees) > 0 })
+}
+
+// assurance returns the mean chance of holding a period's flood, over the rivers of a [sim.MissesOutput].
+// It goes by their floods' sizes, since those past the end of the gauge's fit have no rarity.
+func (l loading) assurance(period float64, misses [][]float64) (mean float64) {
+	sizeOf := func(period float64) float64 { return onLine(l.rarities, l.sizes, rarityOf(1/period)) }
+	own, unit := sizeOf(period), sizeOf(sim.MissPeriods[1])-sizeOf(sim.MissPeriods[0])
+	column := slices.Index(sim.LimitPeriods, period)
+	for _, river := range misses {
+		mean += l.holds(onLine(l.sizes, l.rarities, own+float64(unit*river[column])))
 	}
-	own, byPeriod := rarities(r.marks), make([][]float64, len(periods))
-	for _, chances := range r.chances {
-		refit := rarities(chances)
-		for i, period := range periods {
-			rarity := rarityOf(1 / float64(period))
-			byPeriod[i] = append(byPeriod[i], onLine(refit, own, rarity), onLine(own, refit, rarity))
-		}
-	}
-	return byPeriod
+	return mean / float64(len(misses))
 }
 
 // protectedBy takes the buildings' average losses without some levees and with them. It returns the rows of those whose loss they halve.
@@ -182,13 +176,16 @@ func (r *Results) addLeveesHolding(plan *Plan) {
 		}
 		return floodsOf(plan.Scenarios[index].Maps)
 	}
-	var doubted [][]float64
+	var misses [][]float64
+	if len(plan.Records) > 0 {
+		rivers := plan.Records[0].Result.Outputs[sim.MissesOutput] // which has no rows unless the study statesAssurance
+		for river := range rivers.Rows() {
+			misses = append(misses, rivers.Floats(river))
+		}
+	}
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
 		for index, levee := range s.Inputs.Levees {
-			if doubted == nil && len(plan.Records) == 1 {
-				doubted = readRefits(plan.Records[0].Result.Outputs[sim.RefitsOutput]).raritiesOf(headlinePeriods)
-			}
 			loaded := newLoading(levee, index, ladderOf(i))
 			if index == 0 && s.Inputs.HasLevees() {
 				without := s.Inputs.Against
@@ -200,22 +197,18 @@ func (r *Results) addLeveesHolding(plan *Plan) {
 					continue
 				}
 			}
-			s.Levees = append(s.Levees, loaded.inEachFlood(doubted))
+			s.Levees = append(s.Levees, loaded.inEachFlood(misses))
 		}
 	}
 }
 
-func (l loading) inEachFlood(doubted [][]float64) LeveeHolds {
+func (l loading) inEachFlood(misses [][]float64) LeveeHolds {
 	rounded := func(chance float64) float64 { return math.Round(1e4*chance) / 1e4 }
 	levee := LeveeHolds{Name: l.Name}
-	for i, period := range headlinePeriods {
+	for _, period := range headlinePeriods {
 		flood := Holds{ReturnPeriod: period, Chance: rounded(l.holds(rarityOf(1 / float64(period))))}
-		if doubted != nil {
-			held := 0.0
-			for _, rarity := range doubted[i] {
-				held += l.holds(rarity)
-			}
-			flood.Assurance = new(rounded(held / float64(len(doubted[i]))))
+		if misses != nil {
+			flood.Assurance = new(rounded(l.assurance(float64(period), misses)))
 		}
 		levee.Floods = append(levee.Floods, flood)
 	}

@@ -17,12 +17,15 @@ func TestALeveesAssuranceMatchesOneByHand(t *testing.T) {
 	// The water rises a metre with each tenfold of the period, and reaches the crest at 300 years.
 	var ladder []solved
 	for _, period := range []float64{3, 30, 300, 3000} {
-		ladder = append(ladder, solved{chance: 1 / period, standing: standing{overCrests: []float64{math.Log10(period / 300)}}})
+		ladder = append(ladder, solved{chance: 1 / period, standing: standing{depths: []float64{math.Log10(period)}, overCrests: []float64{math.Log10(period / 300)}}})
 	}
-	// By two of these three records the floods are a tenth as common as by the fit, or ten times.
-	record := refits{[]float64{0.05, 0.001}, [][]float64{{0.005, 0.0001}, {0.05, 0.001}, {0.5, 0.01}}}
+	// In two of these three rivers the floods are a tenth as common as by the fit, or ten times.
+	var misses [][]float64
+	for _, miss := range []float64{-0.5, 0, 0.5} {
+		misses = append(misses, slices.Repeat([]float64{miss}, len(sim.LimitPeriods)))
+	}
 	levee := study.Levee{Sides: []study.Side{{Crest: 10}}, Fragility: sim.Fragility{{Level: 9}, {Level: 10, Chance: 0.5}}}
-	floods := newLoading(levee, 0, ladder).inEachFlood(record.raritiesOf(headlinePeriods)).Floods
+	floods := newLoading(levee, 0, ladder).inEachFlood(misses).Floods
 	held := 1 - math.Log10(100.0/30)/2
 	checkFigures(t, 1e-3, map[string][2]float64{
 		"the 100-year chance": {floods[3].Chance, held}, "its assurance": {*floods[3].Assurance, (1 + held + 0) / 3},
@@ -30,32 +33,40 @@ func TestALeveesAssuranceMatchesOneByHand(t *testing.T) {
 	})
 }
 
-// Each made-up record is of one river, whose true 100-year flood just tops the levee. So an assurance of 95% is wrong, and should be rare.
-func TestAHighAssuranceIsSeldomWrong(t *testing.T) {
-	t.Parallel()
-	const records, years = 400, 40
-	river := chance.Frequency{Family: chance.GEV, Location: 1000, Scale: 300, Shape: -0.1}
-	var over95, over99 int
-	for i, fit := range river.Refits(chance.Source{}, records, years) {
-		var ladder []solved
-		record, others := refits{chances: make([][]float64, 100)}, fit.Refits(chance.NewSource([32]byte{1, byte(i), byte(i >> 8)}), 100, years)
-		for score := -3.0; score <= 5; score += 0.25 {
-			mark, peak := chance.NormalAbove(score), fit.OfScore(score)
-			record.marks, ladder = append(record.marks, mark), append(ladder, solved{chance: mark, standing: standing{overCrests: []float64{peak - river.Flow(100)}}})
-			for j, refit := range others {
-				record.chances[j] = append(record.chances[j], refit.Exceedance(peak))
+// Each made-up record is of one river, whose true 100-year flood just tops the levee. So one record in ten should give an assurance of 90%,
+// and likewise at the other extremes and for any river. The limits are three standard errors.
+// No method is exact while the skew is unknown: at 50%, the second river is off by 7 in 100.
+func TestAnAssuranceIsWrongAsOftenAsItSays(t *testing.T) {
+	tier.Numerical(t)
+	const records, rivers = 600, 59 // so an assurance takes one of 60 values, which each level divides exactly
+	for i, c := range []struct {
+		river chance.Frequency
+		years int
+	}{
+		{chance.Frequency{Family: chance.GEV, Location: 1000, Scale: 300, Shape: -0.1}, 40},
+		{chance.Frequency{Family: chance.LogPearson3, Location: 3, Scale: 0.2, Shape: -1}, 30},
+		{chance.Frequency{Family: chance.LogPearson3, Location: 3, Scale: 0.2, Shape: 0.8}, 30},
+	} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			var assurances []float64
+			for record, fit := range c.river.Refits(chance.Source{}, records, c.years) {
+				var ladder []solved
+				for _, period := range []float64{2, 10, 100, 1000, 10_000} {
+					peak := fit.Flow(period)
+					ladder = append(ladder, solved{chance: 1 / period, standing: standing{depths: []float64{peak}, overCrests: []float64{peak - c.river.Flow(100)}}})
+				}
+				gauge := sim.Gauge{Frequency: fit, Years: c.years}
+				misses := gauge.Misses(chance.NewSource([32]byte{1, byte(record), byte(record >> 8)}), rivers)
+				assurances = append(assurances, newLoading(study.Levee{}, 0, ladder).assurance(100, slices.Collect(slices.Chunk(misses, len(sim.LimitPeriods)))))
 			}
-		}
-		assurance := *newLoading(study.Levee{}, 0, ladder).inEachFlood(record.raritiesOf(headlinePeriods)).Floods[3].Assurance
-		if assurance >= 0.95 {
-			over95++
-		}
-		if assurance >= 0.99 {
-			over99++
-		}
-	}
-	if t.Log(over95, over99); over95 > records*9/100 || over99 > records*3/100 {
-		t.Errorf("of %d records, %d give an assurance of 95%%, and %d one of 99%%", records, over95, over99)
+			for _, level := range []float64{0.1, 0.9, 0.95} {
+				wrong := float64(len(slices.DeleteFunc(slices.Clone(assurances), func(assurance float64) bool { return assurance < level }))) / records
+				if t.Log(level, wrong); math.Abs(wrong-(1-level)) > 3*math.Sqrt(level*(1-level)/records) {
+					t.Errorf("%.3f of the records give an assurance of %v", wrong, level)
+				}
+			}
+		})
 	}
 }
 

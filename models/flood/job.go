@@ -257,6 +257,8 @@ func (j *Job) rowsOf(output string) uint64 {
 		return uint64(len(sim.LimitPeriods))
 	case sim.RefitsOutput, sim.BeyondOutput:
 		return 1 + sim.Refits
+	case sim.MissesOutput:
+		return sim.Refits
 	}
 	return c.Shards
 }

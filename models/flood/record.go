@@ -121,6 +121,10 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 			sim.RefitsOutput: {Type: contract.F64, Length: sim.RecordMarks, Reduce: contract.Concat},
 			sim.BeyondOutput: {Type: contract.F64, Length: sim.BeyondMarks, Reduce: contract.Concat},
 		}}
+		if statesAssurance(p.study) {
+			file.Args = append(file.Args, sim.MissesOutput)
+			file.Outputs[sim.MissesOutput] = output{Type: contract.F64, Length: len(sim.LimitPeriods), Reduce: contract.Concat}
+		}
 		return p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: gauges[i]})})
 	})
 }

@@ -31,6 +31,9 @@ func main() {
 		solveReference(args[1], number(args[2]))
 	case len(args) == 1 && args[0] == sim.Record:
 		doubtRecord()
+	case len(args) == 2 && args[0] == sim.Record && args[1] == sim.MissesOutput:
+		doubtRecord()
+		kernel.WriteF64(sim.MissesOutput, read[sim.Peaks](sim.PeaksInput).Gauge.Misses(chance.NewSource(kernel.JobSeed()), sim.Refits)...)
 	case len(args) == 2 && args[0] == sim.Fast:
 		fastYears(number(args[1]))
 	case len(args) == 4 && args[0] == sim.Solve:
@@ -40,7 +43,7 @@ func main() {
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, beyond GAUGE FIRST, grid, maps MODE FIRST, record, fast YEARS, solve YEARS COUNTERS FIRST, price YEARS REACHES FIRST FILES, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, beyond GAUGE FIRST, grid, maps MODE FIRST, record [misses], fast YEARS, solve YEARS COUNTERS FIRST, price YEARS REACHES FIRST FILES, full YEARS COUNTERS FIRST")
 	}
 }
 

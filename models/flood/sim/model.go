@@ -74,6 +74,7 @@ const (
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
+	MissesOutput = "misses" // Record, with this as an argument: see [Gauge.Misses]
 	BeyondOutput = "beyond" // Record: BeyondMarks peaks from the last of those upward, and then each refit's chances of passing them
 
 	BuildingLossOutput = "building_loss" // cents, whose sum over the number of years is the average

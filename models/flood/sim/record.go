@@ -17,6 +17,9 @@ const (
 	// BeyondMarks is how many it follows from there on, where the fit itself has no years.
 	BeyondMarks = 8
 
+	// farthestMiss tops any levee, and keeps the wildest rivers of a short record finite.
+	farthestMiss = 1000
+
 	// LimitsLength is the length of a row of LimitsOutput.
 	LimitsLength = 5
 )
@@ -50,6 +53,25 @@ func (g *Gauge) Doubt(source chance.Source) (limits, chances []float64) {
 		}
 	}
 	return limits, chances
+}
+
+// MissPeriods are the return periods whose peaks lie a miss of 1 apart.
+var MissPeriods = [...]float64{10, 1000}
+
+// Misses returns MissesOutput. It has a row for each of so many rivers that might have given the record, which says how far that
+// river's peak lies above the fit's at each of LimitPeriods. A scenario that scales or raises all peaks has the same misses.
+func (g *Gauge) Misses(source chance.Source, rivers int) (rows []float64) {
+	fitted := g.Fitted()
+	unit, own := fitted.Flow(MissPeriods[1])-fitted.Flow(MissPeriods[0]), make([]float64, len(LimitPeriods))
+	for i, period := range LimitPeriods {
+		own[i] = fitted.Flow(period)
+	}
+	for _, river := range fitted.Rivers(source, rivers, g.RecordYears()) {
+		for i, period := range LimitPeriods {
+			rows = append(rows, min((river.Flow(period)-own[i])/unit, farthestMiss))
+		}
+	}
+	return rows
 }
 
 // DoubtBeyond returns BeyondOutput. Its peaks end three times as far from the median as the 1,000-year one lies, since
