@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"container/heap"
-	"iter"
 	"math"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -74,29 +73,18 @@ func (d *Dispatcher) readLedger(w *work) {
 			continue
 		}
 		if w.job.Running() { // a sealed job's other blocks are in its archive, and a failed one runs no more
-			for g := range gapsIn(p) {
-				w.uncut.add(g)
+			next := p.Span().Start
+			for b := range p.Blocks() {
+				w.uncut.add(gap{next, b.Span().Start})
+				next = b.Span().End()
 			}
+			w.uncut.add(gap{next, p.Span().End()})
 		}
 		for b := range p.Blocks() {
 			if !b.Settled() && d.ledger.IsWorthRunning(b) {
 				w.backlog.add(b.Span())
 			}
 		}
-	}
-}
-
-// gapsIn yields the shards between a page's blocks. Some gaps are empty.
-func gapsIn(p ledger.Page) iter.Seq[gap] {
-	return func(yield func(gap) bool) {
-		next := p.Span().Start
-		for b := range p.Blocks() {
-			if !yield(gap{next, b.Span().Start}) {
-				return
-			}
-			next = b.Span().End()
-		}
-		yield(gap{next, p.Span().End()})
 	}
 }
 

@@ -2,6 +2,9 @@ package dispatch
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -174,26 +177,26 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
-	owners, caught, tooSmall, tooOld, unable, cramped, miscompiling := map[uint32]bool{}, 0, 0, 0, 0, 0, 0
+	owners, unfit := map[uint32]bool{}, map[string]int{}
 	for _, m := range d.referee.Connected(w.trust.Group()) {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
 			return ""
 		case a.Banned() || a.Offer().Slots == 0:
 		case !a.MayVote():
-			caught++
+			unfit["agents gave wrong answers, and are on probation"]++
 		case w.rests[a.ID()].releases >= unableAfter && a.Offer().MemoryBytes < compileBytes:
-			cramped++
+			unfit["agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel or to hold its files"]++
 		case w.rests[a.ID()].releases >= unableAfter:
-			unable++
+			unfit["agents keep giving its work back, and their logs say why"]++
 		case w.trust.Suits(m):
 			owners[a.Owner()] = true
 		case a.Offer().ContractVersion < j.VersionNeeded():
-			tooOld++
+			unfit["agents, or their gateways, are too old for it and must be upgraded"]++
 		case !w.trust.HasEngine(m):
-			miscompiling++
+			unfit["agents have only an engine that gets its kernel wrong, and must be upgraded"]++
 		default:
-			tooSmall++
+			unfit["agents lack the memory or disk for it"]++
 		}
 	}
 	if len(owners) >= wanted {
@@ -208,25 +211,11 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	if len(owners) >= quorum.Trusted {
 		why += w.trust.Absentees()
 	}
-	if caught > 0 {
-		why += fmt.Sprintf("; %d more agents gave wrong answers, and are on probation", caught)
+	parts := []string{why}
+	for _, reason := range slices.Sorted(maps.Keys(unfit)) {
+		parts = append(parts, fmt.Sprintf("%d more %s", unfit[reason], reason))
 	}
-	if tooOld > 0 {
-		why += fmt.Sprintf("; %d more agents, or their gateways, are too old for it and must be upgraded", tooOld)
-	}
-	if tooSmall > 0 {
-		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
-	}
-	if miscompiling > 0 {
-		why += fmt.Sprintf("; %d more agents have only an engine that gets its kernel wrong, and must be upgraded", miscompiling)
-	}
-	if cramped > 0 {
-		why += fmt.Sprintf("; %d more agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel or to hold its files", cramped)
-	}
-	if unable > 0 {
-		why += fmt.Sprintf("; %d more agents keep giving its work back, and their logs say why", unable)
-	}
-	return why
+	return strings.Join(parts, "; ")
 }
 
 // Effort is how much a dispatcher has in hand.

@@ -14,13 +14,8 @@ import (
 const slipReportPeriod = 1
 
 func (d *Dispatcher) followSlip(slip ledger.Catch) {
-	if w := d.wake(slip.Job.ID()); w != nil {
-		d.searchAfterSlip(w, slip)
-	}
-}
-
-func (d *Dispatcher) searchAfterSlip(w *work, slip ledger.Catch) {
-	if !d.needsSearch(slip) {
+	w := d.wake(slip.Job.ID())
+	if w == nil || !d.needsSearch(slip) {
 		return
 	}
 	if s, isNew := d.searchFor(w, slip); isNew {
