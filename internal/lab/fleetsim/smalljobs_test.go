@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -71,5 +72,32 @@ func TestAStreamOfSmallJobsGetsOnlyItsShare(t *testing.T) {
 	after := s.usage()
 	if share := (after.spent[rival.Analyst] - before.spent[rival.Analyst]) / (after.all - before.all); share < 0.4 {
 		t.Errorf("the rival has had only %.2f of the fleet", share)
+	}
+}
+
+// A job that is alone puts its first fifth ahead of its other leases. Machines that are much faster than the rest make those
+// lines long. A small job that waited in them had its confirmers replaced, and each replacement was a chance for colluders.
+func TestASmallJobPassesLeasesThatWereUrgentOnlyWhileTheirJobWasAlone(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const jobs = 12
+	trial := trialOf(Standard, fleet.Plotter, 0.06)
+	trial.Agents, trial.Shards, trial.Tactics = 400, 5, Tactics{Speed: 16, Slots: 2, From: math.Inf(1)}
+	shardTimes := 0.0
+	for seed := range int64(jobs) {
+		c, err := trial.cast(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := New(c.config)
+		c.fillFleet(s)
+		j := s.Submit(c.order)
+		if !s.Finish(j) {
+			t.Fatal(stuck(seed))
+		}
+		shardTimes += j.Took().Seconds() / c.config.Fleet.ShardTime.Seconds() / jobs
+	}
+	if shardTimes > 3.5 { // they take about 2, and took over 5 behind those leases
+		t.Errorf("small jobs took %.1f shard times", shardTimes)
 	}
 }

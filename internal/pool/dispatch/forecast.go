@@ -210,7 +210,9 @@ func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
 	}
 	ahead := a.urgentWork
 	for i := 0; i < len(a.owed) && a.owed[i].urgent; i++ {
-		ahead += a.owed[i].work
+		if !a.owed[i].givesWayTo(t) {
+			ahead += a.owed[i].work
+		}
 	}
 	return wait + ahead/a.capacity() + own
 }

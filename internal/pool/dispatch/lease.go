@@ -101,6 +101,9 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 	}
 	for ; at > 0 && (ending || l.urgent); at-- {
 		other := a.owed[at-1]
+		if l.urgent && other.givesWayTo(t) {
+			continue
+		}
 		if other.urgent && !l.urgent || other.urgent == l.urgent && (!ending || other.job != l.job || other.work >= l.work) {
 			break
 		}
@@ -108,6 +111,10 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 	l.moveTo(owed, at)
 	d.wantFill(a)
 }
+
+// givesWayTo reports whether an owed lease was urgent only until another job came, such as that of an urgent task.
+// It must not make that task's confirmers late, since each that is replaced gives colluders another chance.
+func (l *lease) givesWayTo(t *task) bool { return l.urgent && l.job != t.work.id && !l.task.urgent() }
 
 // send hands a lease to its agent.
 func (d *Dispatcher) send(l *lease) {

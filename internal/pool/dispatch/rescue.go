@@ -41,11 +41,15 @@ func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
 
 // mustAwaitItsDraw gives those who were last drawn for a block time to run it, once it has had its choice of candidates.
 // Until then only those candidates may rescue it. It goes by an ordinary block, since a gambler can claim any time for its own.
-func (t *task) mustAwaitItsDraw(now float64) bool {
+// An urgent lease is not sent while another waits for the slot, and its time counts only from then on.
+func (l *lease) mustAwaitItsDraw(now float64) bool {
 	const patience = 2
-	census := &t.work.roster.census
+	t, census, since := l.task, &l.task.work.roster.census, l.task.drawnAt
+	if l.urgent {
+		since = max(since, l.sentAt)
+	}
 	usual := t.meanSeconds() / min(float64(t.span.Size()), math.Floor(census.meanSlots)) / census.medianSpeed
-	return now < t.drawnAt+patience*usual && t.HasHadItsChoice()
+	return now < since+patience*usual && t.HasHadItsChoice()
 }
 
 func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
@@ -57,7 +61,7 @@ func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
 		within *= worthHedging
 	}
 	switch period := min(finish, t.retryPeriod(work)); {
-	case l.agent.stoppedAt == never && t.mustAwaitItsDraw(d.now):
+	case l.agent.stoppedAt == never && l.mustAwaitItsDraw(d.now):
 		d.replace(l, within, period, d.chooseAgain)
 	case d.worthADraw(t, work, finish, within), d.isGone(l.agent) && len(t.work.roster.census.panel) == 0:
 		d.replace(l, within, period, d.choose)
