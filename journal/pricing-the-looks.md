@@ -70,8 +70,8 @@ These are the details behind [the manual](../docs/trust.md#the-risk-budget), as 
 
 A job that is [stopped early](../docs/jobs.md#stopping-early) gets the budget of its new size.
 
-The leader only limits its choice. A block that needs three votes from the start has six candidates. One that could have had a pair has about 16, and on a fleet of offices one block in seven has over six, mostly near its job's end.
-Beyond those limits it draws one at a time, when a voter is late or has stopped.
+The leader only limits its choice. A block that needs three votes from the start has six candidates. One that could have had a pair has 16, and on a fleet of offices one block in seven has over six, mostly near its job's end.
+Beyond those limits it draws one at a time, when a voter is late or has stopped. The count begins again under a new leader, and when a settled block is opened again.
 
 These refinements keep the bound on wins by two votes true:
 

@@ -62,7 +62,7 @@ A patch added up each gamble's exact chance that two of its candidates were coll
 | `linger` on further seeds, run since that row was in doubt, and ended by the clock | 49; 48 | 75; 58, each ± 5 | 2.6; 3.5 | 0; 0 |
 | `tail`, on an earlier form, and summed over pairs of candidates | 30; 30 | 91; 88, each ± 11 | 7.6; 7.2 | 0; 1 |
 
-No busy leader and no `paired` job was counted. With or without the change, a lingering gamble had 25 to 58 candidates on average, far over the 16 that the manual names. We did not find why, nor whether a larger fleet shows it.
+No busy leader and no `paired` job was counted. With or without the change, a lingering gamble had 25 to 58 candidates on average, far over the 16 that the manual names. The cause was [found later](colluders-recounted.md#too-many-candidates).
 
 ## Why it was left out
 

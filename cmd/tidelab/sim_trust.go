@@ -117,5 +117,8 @@ func printRisk(w io.Writer, r fleetsim.Risk) {
 	if r.ExpectedByTwo > 0 {
 		fmt.Fprintf(w, "; plotters won %d with a quorum of two, and had the odds to win %.2f", r.WrongByTwo, r.ExpectedByTwo)
 	}
+	if r.ExpectedByThree > 0 {
+		fmt.Fprintf(w, "; their odds of a quorum of three came to at most %.2f", r.ExpectedByThree)
+	}
 	fmt.Fprintln(w)
 }

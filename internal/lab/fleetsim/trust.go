@@ -152,6 +152,10 @@ type Risk struct {
 	// to count well. So ExpectedByTwo adds up the exact odds of their draws, which need far fewer jobs.
 	WrongByTwo    int     `json:"wrong_by_two,omitempty"`
 	ExpectedByTwo float64 `json:"expected_by_two,omitempty"`
+	// ExpectedByThree adds up each gamble's odds that two of its candidates were plotters. That overstates their wins.
+	ExpectedByThree float64 `json:"expected_by_three,omitempty"`
+	// WidestChoice is the most candidates that the leader has chosen among for one gamble.
+	WidestChoice int `json:"widest_choice,omitempty"`
 	// Undisputed are the wrong results that still stood once the pool had nothing left to check, and UndisputedByTwo those of them that a pair won.
 	Undisputed      int `json:"undisputed"`
 	UndisputedByTwo int `json:"undisputed_by_two,omitempty"`
@@ -212,6 +216,7 @@ func (r *Risk) add(one Risk) {
 		r.Seeds = append(r.Seeds, one.Seeds...)
 	}
 	r.WrongByTwo, r.ExpectedByTwo = r.WrongByTwo+one.WrongByTwo, r.ExpectedByTwo+one.ExpectedByTwo
+	r.ExpectedByThree, r.WidestChoice = r.ExpectedByThree+one.ExpectedByThree, max(r.WidestChoice, one.WidestChoice)
 	r.Wrong, r.Lied, r.Caught, r.Framed = r.Wrong+one.Wrong, r.Lied+one.Lied, r.Caught+one.Caught, r.Framed+one.Framed
 }
 
@@ -250,6 +255,7 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		if risk.ExpectedByTwo = w.expectedWins(); j.Wrong && w.wonByTwo() {
 			risk.WrongByTwo, risk.UndisputedByTwo = 1, 1
 		}
+		w.weighGambles(&risk)
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 		risk.OneMaker = float64(s.Ledger().Job(j.ID).OneMakerShards()) / float64(j.Shards)
 		c.followSeal(s, j, &risk)

@@ -99,6 +99,20 @@ func checkPlottersWins(t *testing.T, classes int) (all Risk) {
 	return all
 }
 
+// A gambler who lingers gets its confirmers taken for late, and drawn again. The limits are those of docs/trust.md.
+func TestAGambleIsChosenForAmongNoMoreCandidatesThanTheManualSays(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for policy, limit := range map[Policy]int{Standard: 16, Strict: 6} {
+		trial := trialOf(policy, fleet.Plotter, 0.1)
+		trial.Day, trial.Tactics = fleet.Field(), Repertoire()[5]
+		trial.Rules.Budget = uint32(draw.Budget(2_000_000, trial.Agents, 0))
+		if risk := riskOf(t, trial, 12); risk.WidestChoice > limit || risk.WidestChoice <= limit/2 {
+			t.Errorf("%s: the leader chose among up to %d candidates, and may among %d", policy, risk.WidestChoice, limit)
+		}
+	}
+}
+
 // Among offices of two classes, one look is worth more to plotters than a job's whole allowance.
 func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
 	tier.Long(t)

@@ -11,18 +11,29 @@ type Watcher interface {
 	Watches(job uint64, span reduce.Block) bool
 	// Colludes reports whether a worker is one of those whose odds are wanted.
 	Colludes(ledger.WorkerID) bool
-	// Drew hears of each candidate for a block that it watches: the odds that it was a colluder, and what the block has now spent.
-	Drew(job uint64, span reduce.Block, odds float64, spent int)
+	// Drew hears of each candidate to confirm a vote, on a block that it watches and that has no dissent.
+	Drew(job uint64, span reduce.Block, c Candidate)
 }
 
-// Watch has a watcher told of the draws from now on that could make a quorum of two.
+// A Candidate is what a [Watcher] hears of one.
+type Candidate struct {
+	// Odds is the chance that it was a colluder.
+	Odds float64
+	// Spent is what its block has now spent.
+	Spent int
+	// ForPair says that its block sought a pair, and IsChoice that its draw had already found a machine that would do.
+	ForPair, IsChoice bool
+}
+
+// Watch has a watcher told of the draws from now on.
 func (r *Referee) Watch(watcher Watcher) { r.watcher = watcher }
 
-func (b *Block) watch(u draw.Urn[*Machine]) func(spent int) {
+func (d *Draw) watch(u draw.Urn[*Machine]) func(spent int) {
+	b := d.block
 	watcher, job := b.job.referee.watcher, b.job.job.ID()
-	if !b.SeeksPair() || b.contested || !watcher.Watches(job, b.span) {
+	if b.firstIndex == 0 || b.contested || !watcher.Watches(job, b.span) {
 		return nil
 	}
 	odds := u.Odds(func(m *Machine) bool { return watcher.Colludes(m.id) })
-	return func(spent int) { watcher.Drew(job, b.span, odds, spent) }
+	return func(spent int) { watcher.Drew(job, b.span, Candidate{odds, spent, b.SeeksPair(), d.found}) }
 }
