@@ -58,6 +58,7 @@ Undoing skips added the same 14% of steps [by itself](flood-waits.md#the-slow-sh
 
 ## What is left
 
+- [A swift river passes a mild narrowing too easily](bugs/swift-river-passes-a-bridge-too-easily.md).
 - The limit is the loss-free one. Real openings pass a little less, by their contraction and their piers.
 - A drowned gap of one face, in a thin wall, takes its depth from upstream. On paper it can pass up to 17% too much, just before it runs free.
 - A sub-grid's layout still searches for gaps, to part its cells there. That search sets no limit.

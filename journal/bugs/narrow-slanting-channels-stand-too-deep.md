@@ -35,4 +35,6 @@ At Muncie, whose channel is one or two cells wide, the levels are again 0.52, 0.
 
 **Still so.** Friction alone makes these staircases 1.02 to 1.33 times Manning's depth, as in 0.7.0. A real narrowing that has just a neck's shape is taken for one. The necks come from the beds and walls at any level, and not from the water's.
 
+**A second trial,** by another model, had 225 channels: 9 to 25 m wide, at 3° to 45°, on slopes of 0.2% to 3%, and in cells of 1, 2 and 4. The mean depths of 221 were 0.90 to 1.38 times Manning's. The other four are 9 m wide at 3°, on a sub-grid, and are 1.45 to 1.62. Their terrain narrows to one cell for several cells on end, which is no neck, and they stand up to 2.9 times too deep before it. One more has a single place at 1.9. A slanting bridge of two to four cells passes as little as half of its true flow, since its cells leave a narrower opening. Finer cells are the remedy for both.
+
 **Tests.** `TestANarrowSlantingChannelHasNoGaps` and `TestOnlyAChannelThatMovesAsideHasANeck`.
