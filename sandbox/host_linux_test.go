@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -107,6 +109,24 @@ func TestASmallStackChangesNoAnswer(t *testing.T) {
 		return
 	}
 	TestDepthStopsAtTheSameFrameOnEveryEngine(t)
+}
+
+// Where no memory may become executable, wazero interprets unasked.
+func TestADeepShardBooksTheInterpretersStackWhereWazeroCannotCompile(t *testing.T) {
+	tier.Long(t)
+	if _, err := unix.PrctlRetInt(unix.PR_GET_MDWE, 0, 0, 0, 0); err != nil {
+		t.Skip("this kernel cannot refuse executable memory:", err)
+	}
+	if !inChild() {
+		if text, err := selfAsChild(t).CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, text)
+		}
+		return
+	}
+	if err := unix.Prctl(unix.PR_SET_MDWE, unix.PR_MDWE_REFUSE_EXEC_GAIN, 0, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	wantStackBooked(t, deepStackBytes[Interpreter])
 }
 
 func TestFewAddressesMeanFewerShardsAtOnce(t *testing.T) {

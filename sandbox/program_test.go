@@ -254,12 +254,15 @@ func longRecursion(t *testing.T, steps int) []byte {
 		(func $main (param $shard i32) (call $answer (call $long (i32.shr_u (i32.const 39000) (i32.mul (local.get $shard) (i32.const 8))) (i64.const 0))))`))
 }
 
-func TestWazerosStackIsBounded(t *testing.T) {
+func TestWazerosStackIsBounded(t *testing.T) { wantStackBooked(t, deepStackBytes[Wazero]) }
+
+// wantStackBooked runs a deep shard and a shallow one on wazero. Only the deep one may book a stack.
+func wantStackBooked(t *testing.T, deepBytes uint64) {
 	module := longRecursion(t, 200)
 	admitted, _ := Admit(module)
 	inProcess := job{module: module}.load(t, Wazero)
 	isolated := isolate(t, Wazero, inProcess.contract, admitted, nil)
-	for shard, want := range map[uint64]uint64{0: deepStackBytes[Wazero], 1: 0} {
+	for shard, want := range map[uint64]uint64{0: deepBytes, 1: 0} {
 		var asked uint64
 		got, err := isolated.Run(t.Context(), shard, RunOptions{Room: func(bytes uint64) error { asked = bytes; return nil }})
 		if err != nil || asked != want || !bytes.Equal(got.Outputs[0], output(t, inProcess, shard)) {

@@ -10,8 +10,8 @@
 
 The compiler's limit is a constant, and wazero does not say when that stack grows. So each call is handed a stack that is already too long to be doubled, of which only the last 8 MiB are memory. The depth limit allows 6.4 MB of ordinary frames, so only a kernel whose frames wazero inflates runs twice.
 
-**Cost.** It sets three private fields of wazero's, by reflection. A version that renames one fails `TestWazerosStackIsBounded`. A review found that it crashed every run where wazero cannot compile and interprets unasked, as when no memory may be executable. That is mended, but a deep shard there books only the compiler's 200 MiB.
+**Cost.** It sets three private fields of wazero's, by reflection. A version that renames one fails `TestWazerosStackIsBounded`. A review found that it crashed every run where wazero cannot compile and interprets unasked, as when no memory may be executable. A deep shard there also booked only the compiler's 200 MiB. Now the compiler's deep run leaves the interpreter's stack shallow, so such a shard goes on to the interpreter proper, and books for that.
 
 **What failed.** A limit of 32 MiB on the child's Go heap should give outgrown stacks back sooner. The scenario's agent still peaked at 329 MiB, against 339 without it. A lower limit on depth for a first run was weighed too. But a frame's size on wazero does not follow from the units that the limit counts, so it would stop ordinary kernels and miss the largest frames.
 
-**Tests.** `TestWazerosStackIsBounded`, `TestLongFunctionsRecurseToTheLimitOnEveryEngine`, and `scenarios/agent-passes-its-memory-cap.py`, whose agent has a cap of 128 MiB and now grows from 40 to 164 MiB.
+**Tests.** `TestWazerosStackIsBounded`, `TestADeepShardBooksTheInterpretersStackWhereWazeroCannotCompile`, `TestLongFunctionsRecurseToTheLimitOnEveryEngine`, and `scenarios/agent-passes-its-memory-cap.py`, whose agent has a cap of 128 MiB and now grows from 40 to 164 MiB.

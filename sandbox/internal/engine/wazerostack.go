@@ -29,6 +29,10 @@ func SetShallowStacks(shallow bool) {
 	}
 }
 
+// DeepenCompiledStacks lifts that bound from the compiler alone. A wazero that interprets unasked
+// keeps it, since the interpreter's stack can grow to several times what the compiler's can.
+func DeepenCompiledStacks() { stacksAreShallow = false }
+
 // boundStack is for a function that has yet to be called.
 func (m *wazeroMachine) boundStack(function api.Function) error {
 	// wazero also interprets unasked, where it cannot compile. Only the compiler's calls have this field.
