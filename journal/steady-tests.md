@@ -63,3 +63,23 @@ Once every test ran afresh, and over a hundred were added, a run came near 25 mi
 | The Windows build, the build without cgo and the operator's guide run beside the main tests, on a quarter of the cores | They keep few cores busy, but their agents starve on shared ones. |
 | The known bugs come last, on two cores each | Some overload a pool on purpose. |
 | The two known bugs that only compute take idle time on any core | On two cores, one of them took 206 s of that stage's 213. |
+
+## A machine that starts with nothing
+
+A run took 23 minutes with warm caches, and 32 on a new machine. Three times, on new machines, a client in the API's long tests gave up as the pools began.
+
+We ran seven of the largest packages on 5 cores, with as many tests for each core as `.ci/run` gave them. From 6 to 19 threads waited for each core. No test failed, so the clients' failure is still not reproduced.
+But the run showed a load that a reused clone does not have. The tests of upgrades build five releases and a program with planted bugs, and keep them in `bin/test`. In a new clone those six builds ran among the pools, each with a compiler for every core. That is our best guess at the cause.
+
+| Change | What was measured, on 5 cores unless it says otherwise |
+|---|---|
+| Those six programs are built before any pool starts | Among the pools, each build took about 3 minutes, and the tests that needed it waited. |
+| A package of long tests runs 17 at once on 32 cores, in place of 24 | Nothing. It cuts the crowd by about a third. |
+| The sandbox's long tests run on the cores of the other builds | They run one after another. Among the pools they took 762 s for 279 s of processor time, and ended last. |
+| The four registries are asked at once, and Go builds meanwhile | One after another, the installs took about 90 s on 32 cores. |
+| The two longest scenarios have four cores of their own, beside the known bugs and then the other scenarios | Beside builds they took 427 and 235 s, since their agents have the lowest priority. No other took over 160 s. |
+| The checks that only compute may go on beside the known bugs | Nothing. It gains only if they end last. |
+
+The quick tests still run twice, since the long run includes them. They take 384 s of processor time, or about 15 s of the whole machine, which does not pay for a list of tests to leave out.
+
+Wine's server outlived `.ci/wine`. `wineserver -k` ends it before the tests, but not after them, and we did not find out why. The script now ends the processes that have its prefix.
