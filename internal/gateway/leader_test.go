@@ -203,6 +203,21 @@ func TestWithoutALeaderARequestIsSurelyNotForwarded(t *testing.T) {
 	}
 }
 
+// While a wrong clock is put right, a gateway can have its link and yet an expired certificate. Its callers must try again.
+func TestARefusalOfTheGatewayIsNoAnswerToItsCaller(t *testing.T) {
+	t.Parallel()
+	r, c, _ := withLeader(t)
+	c.Handle("/api/jobs", pki.Only(pki.Keeper, http.NotFoundHandler()))
+	c.HandleFunc("/api/accounts", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	got := r.get("/api/jobs")
+	if got.status != http.StatusServiceUnavailable || !strings.HasPrefix(got.body, `{"error":"the leader refuses this gateway`) {
+		t.Errorf("with the gateway refused, got %v", got)
+	}
+	if got := r.get("/api/accounts"); got.status != http.StatusForbidden {
+		t.Errorf("with the caller refused, got %v", got)
+	}
+}
+
 func TestALongPollEndsWithItsLeader(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()

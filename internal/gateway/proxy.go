@@ -38,7 +38,10 @@ const (
 	quietPoll = 200 * time.Millisecond
 )
 
-var errNeedsChunks = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
+var (
+	errNeedsChunks    = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
+	errGatewayRefused = errors.New("the leader refuses this gateway's certificate: if that lasts, the pool's operator should check the clocks")
+)
 
 func newUpstream(config *tls.Config) *http.Transport {
 	return &http.Transport{
@@ -99,6 +102,9 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			p.Out.Header.Set(PublicHeader, "yes")
 		},
 		ModifyResponse: func(response *http.Response) error {
+			if response.Header.Get(pki.RefusedNodeHeader) != "" {
+				return errGatewayRefused
+			}
 			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
 				return errNeedsChunks
 			}
@@ -108,6 +114,10 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if errors.Is(err, errNeedsChunks) {
 				writeRefusal(w, http.StatusHTTPVersionNotSupported, refusal{Reason: err.Error()})
+				return
+			}
+			if errors.Is(err, errGatewayRefused) {
+				g.refuseRequest(w, false, err.Error())
 				return
 			}
 			g.doubt(ld.link)

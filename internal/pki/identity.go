@@ -135,11 +135,15 @@ func PeerOf(r *http.Request) Peer {
 	return peerOf(r.TLS.PeerCertificates[0])
 }
 
+// RefusedNodeHeader marks a refusal by [Only], which is of the node that asks, and not of a caller whose request it passes on.
+const RefusedNodeHeader = "Tidepool-Refused-Node"
+
 // Only passes on the requests of nodes that have a live certificate for the role.
 func Only(role Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := PeerOf(r).Check(role, time.Now()); err != nil {
 			w.Header().Set("Connection", "close") // a new one may show a renewed certificate
+			w.Header().Set(RefusedNodeHeader, "yes")
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
