@@ -5,7 +5,7 @@ This bug is open. Every release with pairs has it.
 **Found by** [counting wrong seals again](../colluders-recounted.md#shared-bugs).
 
 **How it shows.** At `standard`, two trusted machines of different classes settle a block. If a share f of the fleet has one bug that is not tied to a class, a job is sealed wrong with a chance of up to f/2e.
-That is 4 jobs in 10,000 for one machine in 500, and 18 in 1,000 for one in ten. The third votes after the seal disputed every such pair that was counted.
+That is 4 jobs in 10,000 for one machine in 500, and 18 in 1,000 for one in ten. The third vote after the seal disputes it, unless that machine has the bug too.
 
 It shows more often than in 0.7.0 where shards are short and the leader is short of time: 14 jobs in 1,000 against 2, with one machine in ten. With ordinary shards and an idle leader the two releases had 17 and 14.
 
