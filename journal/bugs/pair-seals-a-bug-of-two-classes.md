@@ -7,7 +7,7 @@ This bug is open. Every release with pairs has it.
 **How it shows.** At `standard`, two trusted machines of different classes settle a block. If a share f of the fleet has one bug that is not tied to a class, a job is sealed wrong with a chance of up to f/2e.
 That is 4 jobs in 10,000 for one machine in 500, and 18 in 1,000 for one in ten. The third vote after the seal disputes it, unless that machine has the bug too.
 
-It shows more often than in 0.7.0 where shards are short and the leader is short of time: 14 jobs in 1,000 against 2, with one machine in ten. With ordinary shards and an idle leader the two releases had 17 and 14.
+It shows more often than in 0.7.0 where shards are short and the leader is short of time: 9 to 14 jobs in 1,000 against 2, with one machine in ten. With ordinary shards and an idle leader the two releases had 17 and 14.
 
 **Cause.** Two of those machines meet on a spoilt block, and none is outvoted on another, so no fault search begins. Larger blocks are not the cause, since the trial's blocks have one shard.
 A leader of 0.7.0 that was short of time took its leases for late and moved them, and each move cost a third vote that no rule had asked for. This one no longer does, so its blocks have pairs as on any other pool.
