@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,7 +28,7 @@ type Together struct {
 	// Cores is the most shards that run at once. Zero is one on each of this machine's cores.
 	Cores int
 	// Progress, if set, is told how many shards of all the shares have run. Calls do not overlap.
-	Progress func(done, total uint64)
+	Progress func(done, total uint64, forecast Forecast)
 }
 
 // Check is [Check] for each share. It starts with those of fewest shards, which could not fill the cores at the end.
@@ -37,6 +38,7 @@ func (t Together) Check(ctx context.Context, shares []Share) (failed int, err er
 	turns := &turns{progress: t.Progress, cores: uint64(min(cmp.Or(t.Cores, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)))}
 	for i, share := range shares {
 		order[i], turns.total = i, turns.total+Shards(share.Subtrees)
+		turns.timings = append(turns.timings, timing{shards: Shards(share.Subtrees)})
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(Shards(shares[a].Subtrees), Shards(shares[b].Subtrees)) })
 	turns.changed.L = &turns.mu
@@ -55,7 +57,7 @@ func (t Together) Check(ctx context.Context, shares []Share) (failed int, err er
 		if errs[i] != nil {
 			break
 		}
-		runner.Program, runner.Progress = inSlots{runner.Program, slots}, finishUpTo
+		runner.Program, runner.Progress = inSlots{runner.Program, slots, turns, &turns.timings[i]}, finishUpTo
 		running.Go(func() {
 			errs[i] = Check(own, runner, share.Subtrees, nil)
 			if runner.Close(); errs[i] != nil {
@@ -76,13 +78,14 @@ func (t Together) Check(ctx context.Context, shares []Share) (failed int, err er
 // turns lets another share begin once those before it have too few shards left to fill the cores.
 // That bounds the kernels that are loaded at once.
 type turns struct {
-	progress     func(done, total uint64)
+	progress     func(done, total uint64, forecast Forecast)
 	cores, total uint64
 
 	mu          sync.Mutex
 	changed     sync.Cond
 	begun, done uint64
 	isStopped   bool
+	timings     []timing // by share
 }
 
 // await returns when a share of so many shards may begin. Its runner reports to the function.
@@ -99,9 +102,15 @@ func (t *turns) await(shards uint64) (finishUpTo func(shards uint64)) {
 		defer t.mu.Unlock()
 		t.done, before = t.done+finished-before, finished
 		if t.changed.Broadcast(); t.progress != nil {
-			t.progress(t.done, t.total)
+			t.progress(t.done, t.total, forecast(t.timings, t.cores))
 		}
 	}
+}
+
+func (t *turns) noteRun(share *timing, took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	share.ran, share.took = share.ran+1, share.took+took
 }
 
 func (t *turns) stop() {
@@ -114,7 +123,9 @@ func (t *turns) stop() {
 // inSlots runs a shard only while it holds a slot. Its timeout does not count the wait.
 type inSlots struct {
 	sandbox.Runner
-	slots *semaphore.Weighted
+	slots  *semaphore.Weighted
+	turns  *turns
+	timing *timing
 }
 
 func (s inSlots) Run(ctx context.Context, shard uint64, opts sandbox.RunOptions) (sandbox.Result, error) {
@@ -122,5 +133,6 @@ func (s inSlots) Run(ctx context.Context, shard uint64, opts sandbox.RunOptions)
 		return sandbox.Result{}, err
 	}
 	defer s.slots.Release(1)
+	defer func(began time.Time) { s.turns.noteRun(s.timing, time.Since(began)) }(time.Now())
 	return s.Runner.Run(ctx, shard, opts)
 }

@@ -72,7 +72,7 @@ func TestSmallExportsShareTheCores(t *testing.T) {
 		var w workshop
 		var told uint64
 		began := time.Now()
-		_, err := replay.Together{Load: w.load, Cores: 4, Progress: func(done, total uint64) {
+		_, err := replay.Together{Load: w.load, Cores: 4, Progress: func(done, total uint64, _ replay.Forecast) {
 			if done <= told || total != 40 {
 				t.Errorf("after %d shards, the progress is %d of %d", told, done, total)
 			}
@@ -95,6 +95,33 @@ func TestTheSameExportFailsWhicheverIsQuicker(t *testing.T) {
 		failed, err := replay.Together{Load: w.load}.Check(t.Context(), []replay.Share{sleeping(50, 60, 1), sleeping(1, 1, 1), sleeping(1, 9, 2), sleeping(1, 1, 2), sleeping(99, 60, 1)})
 		if took := time.Since(began); failed != 2 || !errors.As(err, new(*replay.Mismatch)) || took != 9*time.Second || w.loaded.Load() != 0 {
 			t.Errorf("export %d failed after %v with %v, and %d kernels are still loaded", failed, took, err, w.loaded.Load())
+		}
+	})
+}
+
+// These are like a study in full mode: a few floods on finer cells, and then the years of two scenarios.
+func TestAFewLongShardsDoNotSwellTheForecast(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		ends := map[time.Time]replay.Forecast{}
+		_, err := replay.Together{Load: new(workshop).load, Cores: 4, Progress: func(_, _ uint64, f replay.Forecast) {
+			ends[time.Now()] = f
+		}}.Check(t.Context(), []replay.Share{sleeping(400, 2, 1), sleeping(8, 20, 1), sleeping(400, 1, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		whole := 0
+		for at, f := range ends {
+			left := time.Since(at)
+			if f.Left > left || !f.AtLeast && f.Left < left-time.Second {
+				t.Errorf("with %v left, the forecast was %+v", left, f)
+			}
+			if !f.AtLeast {
+				whole++
+			}
+		}
+		if whole < 100 {
+			t.Errorf("only %d of the last job's 100 seconds had a whole forecast", whole)
 		}
 	})
 }

@@ -152,7 +152,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	}
 	defer pool.Close()
 
-	d.say("running the study: three jobs solve the floods, and a fourth simulates the years")
+	d.say("running the study: its jobs solve the floods, check them on smaller cells, and simulate the years")
 	progress := newStudyProgress(d.cmd.ErrOrStderr(), s)
 	defer progress.close()
 	progress.Runner = &flood.Pool{Client: pool, Progress: progress.set, Name: s.Name}

@@ -59,12 +59,22 @@ func (p *studyProgress) outlook() string {
 	if o.Years > 0 {
 		parts = append(parts, fmt.Sprintf("so far %s ± %s a year", p.money.Short(o.Loss), p.money.Short(o.Margin)))
 	}
-	if left := o.Left.Truncate(time.Second) + time.Second; o.Left > 0 && o.AtLeast {
-		parts = append(parts, fmt.Sprintf("%v or more left", left))
-	} else if o.Left > 0 {
-		parts = append(parts, fmt.Sprintf("%v left in all", left))
+	if o.Left > 0 {
+		parts = append(parts, describeTimeLeft(o.Left, o.AtLeast))
 	}
 	return cli.Line(strings.Join(parts, ", "))
+}
+
+// describeTimeLeft is for all of a study's jobs. It says nothing of a time that is not known.
+func describeTimeLeft(left time.Duration, atLeast bool) string {
+	switch rounded := left.Truncate(time.Second) + time.Second; {
+	case left <= 0:
+		return ""
+	case atLeast:
+		return fmt.Sprintf("%v or more left", rounded)
+	default:
+		return fmt.Sprintf("%v left in all", rounded)
+	}
 }
 
 func (p *studyProgress) close() {

@@ -149,12 +149,17 @@ func (f *localFlags) recompute(cmd *cobra.Command, export *bundle.Export, subtre
 func (f *localFlags) recomputeTogether(cmd *cobra.Command, shares []replay.Share) (failed int, err error) {
 	bar := cli.NewProgress(cmd.ErrOrStderr(), cmd.Name())
 	defer bar.Close()
+	var forecast replay.Forecast
+	bar.Forecast = func() string { return describeTimeLeft(forecast.Left, forecast.AtLeast) }
 	return replay.Together{
 		Load: func(export *bundle.Export) (*compute.Runner, error) {
 			return f.load(jobSource{contract: export.Contract, export: export})
 		},
-		Cores:    int(f.cores),
-		Progress: func(done, total uint64) { bar.Set(done, total, "") },
+		Cores: int(f.cores),
+		Progress: func(done, total uint64, now replay.Forecast) {
+			forecast = now
+			bar.Set(done, total, "")
+		},
 	}.Check(cmd.Context(), shares)
 }
 
