@@ -88,3 +88,31 @@ One count of a study's floods, each weighed by its cells, serves `estimate` and 
 Only the command knows of the jobs to come, so it tells the leader its time left, which the leader keeps in memory. An entry in the log every two seconds would buy nothing but a few seconds after a fail-over.
 
 In the second run, the time that `status` showed was within 30% of the truth from half-way on, but for the last 15 s. In the first half it was up to 3.7 times too long. The rarest floods start first, and the count takes them to cost what the others do. A set's share that is done still goes by its jobs and shards, and not by its work.
+
+## Why the demo doubled
+
+The demo took 40 s on 32 cores, then 63, then 87, though its floods had grown far less. Its CPU time varied by 210 s between runs with one hash. We suspected third votes, panels and the second engine's sample. A log of every run on every agent showed none of those, on six cores. It showed two other things.
+
+**One flood had passed ten seconds.** An agent runs a shard in the plain form, and after ten seconds [starts it again](checkpoints.md#which-shards) in the resumable one. The pool warns agents only if a job's *mean* shard is long. The rarest flood on halved cells took 13 s on a busy machine, and its job's mean was 5. So each of its voters threw away ten seconds and compiled again. The pool took those runs for late and drew more machines, which did the same. That shard started 14 times for its three votes.
+
+**Each agent compiled one kernel for several jobs.** The first jobs come together, so each missed the cache of code. The plain form takes 3.0 s, and the resumable one 4.7.
+
+These are seconds of one run of each commit, on six cores and six agents of a crowded machine. Each sealed shard has three votes. The replay's shards are the measure of a job's work. They ran about a third slower in the second run, partly for the machine's load: side by side, the longest took 10.5 and 14.0 s of CPU time.
+
+| Job | Shards | Replay at 10cf1ae6: all, longest | At 899f21c9 | The pool's runs at 10cf1ae6: count, time | At 899f21c9 |
+|---|---|---|---|---|---|
+| `split` | 5 | 23, 11.1 | 28, 15.8 | 22, 108 | 28, 240 |
+| `past_fit1` | 8 | 13, 2.9 | 18, 4.1 | 27, 59 | 26, 78 |
+| `flows` | 13 | 5, 2.0 | 8, 2.8 | 40, 23 | 39, 36 |
+| `extra` | 18 | 6, 1.1 | 8, 1.5 | 58, 22 | 57, 34 |
+| `maps` | 7 | 4, 1.3 | 4, 1.3 | 22, 16 | 24, 27 |
+| `unsplit` | 5 | 3, 1.2 | 4, 1.8 | 17, 14 | 15, 16 |
+| `record`, `years` | 21 | under 1 | under 1 | 64, 2 | 63, 2 |
+
+On 32 cores that one flood is the critical path. It runs three times in a row: a first vote, its confirmers, and the replay. Call its time T, and allow 8 s to start, compile and export. With a restart before each vote, the demo takes 8 + 2 × (10 + 4.7 + T) + T, which is 76 s for a T of 13. Without, it takes 10 + 3 T, or 49 s. Those are sums, and no measurement. Removing the skip has since given that flood 6% more steps.
+
+## The check of a study in full mode
+
+`flood verify` begins with the jobs of fewest shards, and its forecast took their pace for that of all the rest. In full mode those include the jobs that price the years, each of which solves all of its floods again to get their files. For the made-up town with 400 years and four scenarios, the forecast was 74 s with 23 s to go.
+
+The forecast now goes by each job's own shards, and says "or more" while any job has not begun. A first form let jobs with the same kernel and arguments speak for each other. One scenario's levees failed far less often than the baseline's, so that was up to 1.9 times too long. The price of today's rule is that a study with many scenarios shows only a low floor until its last job begins.
