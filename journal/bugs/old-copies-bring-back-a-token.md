@@ -18,7 +18,7 @@ This bug is fixed.
 
 So I next required each voter's log or its tally. Two more ways were left, and both showed on real processes.
 
-- A tester froze and copied two hosts just before the revocation, too late for the third's marks to find them old. The third had the longest log, so all went on. But the two then elected one of themselves, in 3 of 7 runs. I had seen this case, and wrongly taken the marks to cover it.
+- A tester froze and copied two hosts just before the revocation, too late for the third's marks to find them old. The third had the longest log, so all went on. But the two then elected one of themselves, in 3 of 6 runs. I had seen this case, and wrongly taken the marks to cover it.
 - A pool ran on earlier copies and ended a token. Its emptied disk's tally then ranked below the newer disks, like an outvoted tail. `scenarios/most-newer-disks-do-not-resume.py` had passed only because its restarts raise the term.
 
 **What holds now.** Copies go on only if every voter has a sound log, and no two logs have forked. A voter that is silent, empty, damaged or behind its tally cannot be given up: the pool then needs a restore, which ends every right. So a slow start can only cause a refusal. Fewer than a majority of the shorter logs get the operator's word, and the rest rejoin. Any leader therefore needs the vote of a longest log.
