@@ -145,6 +145,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
 | | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |
 | | [python-package](python-package.md) | How does Python get exact results quickly, with no second client? |
+| | [new-features-timed](new-features-timed.md) | How long do the new features of 0.8.0 take, at their usual sizes and at ten times those? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | | [slow-links](slow-links.md) | How is a liar who trickles told from a machine behind a full link? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
