@@ -77,7 +77,7 @@ But the run showed a load that a reused clone does not have. The tests of upgrad
 | A package of long tests runs 17 at once on 32 cores, in place of 24 | Nothing. It cuts the crowd by about a third. |
 | The sandbox's long tests run on the cores of the other builds | They run one after another. Among the pools they took 762 s for 279 s of processor time, and ended last. |
 | The four registries are asked at once, and Go builds meanwhile | One after another, the installs took about 90 s on 32 cores. |
-| The two longest scenarios have four cores of their own, beside the known bugs and then the other scenarios | Beside builds they took 427 and 235 s, since their agents have the lowest priority. No other took over 160 s. |
+| The two longest scenarios have a quarter of the cores, beside the known bugs and then the other scenarios | Together they take 900 s of processor time. We first gave them four cores, where they took 280 and 194 s. We had guessed that their agents ran at the lowest priority, but they do not. No other scenario that we timed took over 160 s. |
 | The checks that only compute may go on beside the known bugs | Nothing. It gains only if they end last. |
 
 The quick tests still run twice, since the long run includes them. They take 384 s of processor time, or about 15 s of the whole machine, which does not pay for a list of tests to leave out.
