@@ -56,12 +56,13 @@ A trial now prints the odds, which here end once a gamble is lost or won. 0.7.0 
 | `--agents 500 --share 0.04 --claim 0,0 --shards 1250` | idle | 200 | 20; 20 | 45; 44 |
 | `--agents 400 --share 0.06 --claim 0,0 --full-fleet --shards 5` | idle | 600 | 55; 70 | 74; 75 |
 | The same with `--seed 1001` | idle | 1,000 | 109; 112 | 126; 134 |
+| The same with `--seed 3001` | idle | 2,000 | 201; 214 | 258; 257 |
 | The same with 20 shards, `--seed 1` and `--tactics at-once` | idle | 200 | 24; 23 | 44; 50 |
 | `--fleet field --agents 200 --shards 12000 --share 0.05 --as-if-shards 2000000 --tactics linger` | idle | 40 | 0; 0 | 38; 40 |
 
 The trial's colluders lie on a panel whether or not they hold its quorum. So a patch also counted the panels whose quorum they held: one of about 50,000, which wiser colluders would have won.
 
-The second row of five shards is of a build just before the last. The two rows come to 164 and 182 wrong jobs. That is about one standard error apart, so a rise of a tenth is neither shown nor ruled out. Of the first row's, 3 and 7 stayed undisputed.
+The second row of five shards is of a build just before the last. The three rows come to 365 and 396 wrong jobs, and to odds of 458 and 466. The wins are about one standard error apart, so a rise of a tenth is neither shown nor ruled out. Of the first row's, 3 and 7 stayed undisputed.
 The odds by two were 3.9 and 4.2 in the row of 2,500 shards, and 2.5 and 2.6 in the last.
 In one job of the first row of five shards, and one of the shared bug's, the simulator's patience ran out. In both a block was still being tried on the interpreter.
 
