@@ -199,6 +199,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | | [a-day-to-its-end](a-day-to-its-end.md) | What kept a whole day from ending, and what made its mix cheaper? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [promises-of-0.8.0](promises-of-0.8.0.md) | What does this release promise, and what did a second checker find? |
 | | [closing-runs](closing-runs.md) | What did faults at full size, an hour's soak and 900 machines find? |
 | | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
