@@ -17,7 +17,7 @@ type snapshot struct {
 // lastingPlanes returns those that a whole survey does not fill in.
 func (f *Flood) lastingPlanes() [][]float32 {
 	s := f.solver
-	planes := [][]float32{s.depth, s.before, s.speed[eastward], s.speed[southward], s.flow[eastward], s.flow[southward], s.brought, s.charge[eastward], s.charge[southward], s.tightness}
+	planes := [][]float32{s.depth, s.before, s.speed[eastward], s.speed[southward], s.flow[eastward], s.flow[southward], s.brought, s.charge[eastward], s.charge[southward]}
 	if s.terrain.Subgrid.Size > 0 {
 		planes = append(planes, s.water)
 	}

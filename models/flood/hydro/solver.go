@@ -95,14 +95,12 @@ type solver struct {
 	seen        []float32    // the depth when it was last surveyed
 	speed, flow [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
 	brought     []float32    // (the speed that a cell's water has paid for ÷ that at which it arrives)², or zero for no limit
-	tightness   []float32    // each cell's [Throats.Tightness], smoothed over the whole surveys
 	fed         []float32    // the square of the speed at which the water of a cell's [Source] arrives
 	charge      [2][]float32 // the head that each face takes for speeding its water up ÷ that of its speed
 	// A block's part of these is filled in when the water first comes near.
 	faces, ground []float32
 	land          []float32 // the share of a cell that rain falls on
 
-	throats      *Throats
 	reached      reached
 	found, taken []int32 // room for the blocks that a search finds, and for the marked ones
 	fastest      float32 // speed of a wave, in the surveys since the last whole one
@@ -151,7 +149,7 @@ func groundOf(ground vec.Plane, block, axis int) vec.Plane {
 
 // FloodBytes returns the most memory that a flood takes, with its terrain and all that is read from it.
 func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
-	const planes, blockLists, bedAndOutputs = 18, 6, 24
+	const planes, blockLists, bedAndOutputs = 15, 6, 24
 	perPlace := 4*planes + 4*2*(faceLength+groundLength)/vec.Lanes + blockLists + bedAndOutputs
 	if withRoughness {
 		perPlace += 16
@@ -171,7 +169,7 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 	if size > manyPlaces {
 		runtime.GC() // or the last flood's planes would stay beside these
 	}
-	for i, plane := range []*[]float32{&s.depth, &s.before, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.brought, &s.fed, &s.charge[0], &s.charge[1], &s.tightness} {
+	for i, plane := range []*[]float32{&s.depth, &s.before, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.brought, &s.fed, &s.charge[0], &s.charge[1]} {
 		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
 		stagger := 128 * i
 		*plane = make([]float32, stagger+size)[stagger:]
@@ -185,7 +183,6 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 		}
 		s.water, s.reached.lay = make([]float32, size), s.laySections
 	}
-	s.throats = &Throats{Depth: s.depth, Water: s.water, Flow: s.flow, Stride: s.stride, CellSize: terrain.CellSize, Film: 2 * s.dry}
 	return s
 }
 

@@ -29,8 +29,6 @@ const (
 	// A charge holds until the next survey, so one that followed each wave would keep a river rocking by a centimetre.
 	// The longer it will hold, the less of the way a survey moves it, down to calmShare. It is dropped below leastCharge.
 	calmShare, leastCharge = 0.25, 1e-4
-	// Once a steady flood's waves are slowed, its throats move by only this share.
-	steadyShare = 0.01
 
 	// freeWeir is g·head ÷ u² for the critical flow u·head, which is 1.705·head^1.5.
 	freeWeir = 27.0 / 8
@@ -130,15 +128,6 @@ func spareInNeck(paid, speed, neck vec.F) vec.F {
 	return vec.Larger(paid.Div(share.Add(vec.Of(thinnest))).Sub(speed.Mul(speed)), vec.Of(0)).Mul(vec.Of(1).Sub(share))
 }
 
-// withoutSpare returns the b² of water in a throat, which had a share of its own speed in the wider stream and came to this face at another.
-// All are squares. It has paid for what it gained in between, but for the part that was free.
-// From under a third of its speed, ever less was free.
-func withoutSpare(paid, came, own, share vec.F, free float32) vec.F {
-	before := share.Mul(own)
-	least := vec.Smaller(paid, vec.Larger(before, came.Sub(before.Mul(vec.Of((free-1)/2)))))
-	return least.Add(paid.Sub(least).Mul(vec.Larger(vec.Of(1).Sub(share.Mul(vec.Of(9))), vec.Of(0))))
-}
-
 // limitSpeeds raises the least drag of the open faces of one axis, where water leaves a cell faster than it has paid for.
 //
 // That drag is the one which would hold the present drop to the allowed speed. One that was found
@@ -146,14 +135,13 @@ func withoutSpare(paid, came, own, share vec.F, free float32) vec.F {
 func (s *solver) limitSpeeds(open []int32, axis, ahead, aside int, followed float32) {
 	depth, brought, speeds, cross := vec.Over(s.depth), vec.Over(s.brought), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
 	faces, ground, zero, one, floor, slack := vec.Over(s.faces), vec.Over(s.ground), vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(leeway)
-	charges, fed, tightness := vec.Over(s.charge[axis]), vec.Over(s.fed), vec.Over(s.tightness)
+	charges, fed := vec.Over(s.charge[axis]), vec.Over(s.fed)
 	for _, block := range open {
 		at := int(block)
 		last := speeds.Load(at)
 		forward := last.Greater(zero)
-		came := vec.Select(forward, arriving(speeds, at, ahead, zero).Add(arriving(cross, at, aside, zero)).Add(fed.Load(at)),
-			arriving(speeds, at+ahead, ahead, zero).Add(arriving(cross, at+ahead, aside, zero)).Add(fed.Load(at+ahead)))
-		paid := vec.Select(forward, brought.Load(at), brought.Load(at+ahead)).Mul(came)
+		paid := vec.Select(forward, brought.Load(at).Mul(arriving(speeds, at, ahead, zero).Add(arriving(cross, at, aside, zero)).Add(fed.Load(at))),
+			brought.Load(at+ahead).Mul(arriving(speeds, at+ahead, ahead, zero).Add(arriving(cross, at+ahead, aside, zero)).Add(fed.Load(at+ahead))))
 		if neck := zero.Sub(groundOf(ground, at, axis).Load(crest)); vec.Any(neck.Greater(zero)) {
 			paid = paid.Add(vec.Keep(neck.Greater(zero), spareInNeck(paid, last, neck)))
 		}
@@ -161,20 +149,15 @@ func (s *solver) limitSpeeds(open []int32, axis, ahead, aside int, followed floa
 		across := vec.Select(forward, leaving(cross, at, aside, zero), leaving(cross, at+ahead, aside, zero))
 		own := along.Add(across)
 		gains := own.Mul(slack).Greater(paid).And(last.NotEqual(zero)).And(paid.Greater(zero))
-		// A face that leaves a throat is part of it, unless the water beyond has quite spread out.
-		tight := vec.Larger(tightness.Load(at), tightness.Load(at+ahead))
-		tight = vec.Smaller(tight, vec.Select(forward, tightness.Load(at+ahead), tightness.Load(at)).Mul(vec.Of(4)))
-		inThroat := tight.Greater(one).And(last.NotEqual(zero)).And(paid.Greater(zero))
 		was := charges.Load(at)
-		if !vec.Any(gains.Or(inThroat).Or(was.Greater(vec.Of(leastCharge)))) {
+		if !vec.Any(gains.Or(was.Greater(vec.Of(leastCharge)))) {
 			continue
 		}
 		f, head := faceOf(faces, at, axis), paid.Mul(vec.Of(1/(2*gravity)))
 		h, drop := f.headAndDrop(forward, depth.Load(at), depth.Load(at+ahead))
 		// Each of these is the drop ÷ the head of an allowed speed. A wave's drop speeds water up in time, and not
 		// along its way, so the second is held near what a steady flow would need.
-		toChoke := vec.Select(inThroat, withoutSpare(paid, came, own, vec.Of(loose).Sub(tight), s.freeGain()), paid)
-		energy := one.Add(toChoke.Mul(vec.Of(1 / (2 * gravity))).Div(h))
+		energy := one.Add(head.Div(h))
 		choked := drop.Mul(vec.Of(2 * freeWeir)).Div(energy.Mul(energy).Mul(energy).Mul(h))
 		drowned := vec.Smaller(drop.Div(head.Add(drop)), vec.Larger(one.Sub(paid.Div(own)), zero).Mul(slack))
 		// The limit is on the whole velocity. No face is taken to have under half of its square, or the slower would be shut.
@@ -182,27 +165,8 @@ func (s *solver) limitSpeeds(open []int32, axis, ahead, aside int, followed floa
 		if s.terrain.Subgrid.Size > 0 { // a crest's width already allows for its slant
 			staircase = vec.Select(groundOf(ground, at, axis).Load(crest).Greater(zero), one, staircase)
 		}
-		charge := was.Add(vec.Keep(gains.Or(inThroat), staircase.Mul(vec.Larger(choked, vec.Keep(gains, drowned)))).Sub(was).Mul(vec.Of(followed)))
+		charge := was.Add(vec.Keep(gains, staircase.Mul(vec.Larger(choked, drowned))).Sub(was).Mul(vec.Of(followed)))
 		charges.Store(at, charge)
 		f.Store(weirDrag, vec.Larger(f.Load(weirDrag), charge.Mul(h).Mul(vec.Of(float32(0.5/s.terrain.CellSize)))))
-	}
-}
-
-// findThroats moves s.tightness toward what [Throats] finds, by the share that is followed.
-// A section gains and loses cells by leaps, which would keep a river rocking if they were followed at once.
-func (s *solver) findThroats(blocks []int32, followed float32) {
-	water, depth, east, south := vec.Over(s.water), vec.Over(s.depth), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
-	tightness, kept, least, twiceSwift := vec.Over(s.tightness), vec.Of(1-followed), vec.Of(leastCharge), vec.Of(4*swift*gravity)
-	s.throats.Forget()
-	for _, block := range blocks {
-		at := int(block)
-		was, held := tightness.Load(at), water.Load(at)
-		tightness.Store(at, vec.Keep(was.Greater(least), was.Mul(kept)))
-		e, so := east.Load(at).Add(east.Load(at-1)), south.Load(at).Add(south.Load(at-s.stride))
-		if vec.Any(e.Mul(e).Add(so.Mul(so)).Greater(depth.Load(at).Mul(held).Mul(held).Mul(twiceSwift))) {
-			for cell := at; cell < at+vec.Lanes; cell++ {
-				s.tightness[cell] += float32(followed * s.throats.Tightness(cell))
-			}
-		}
 	}
 }

@@ -30,11 +30,6 @@ func (s *solver) room(blocks []int32) []int32 {
 func (s *solver) stableStep(expected, slowed float64) float64 {
 	s.reached.visitUnspread(s.wake)
 	s.carrySpeeds(s.reached.list())
-	followed := float32(calmShare)
-	if slowed < 1 {
-		followed = steadyShare
-	}
-	s.findThroats(s.reached.list(), followed)
 	wave := gravity * max(slowed*slowed*float64(s.noteDepths(s.reached.list())), expected, shallowestWave)
 	s.slowest = float32(wave)
 	if slowed == 1 && s.terrain.Subgrid.Size == 0 { // no face is then stiffer than the deepest water, but that may rise

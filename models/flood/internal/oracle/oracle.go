@@ -25,22 +25,14 @@ type Flood struct {
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
 	faces             [2][]hydro.Face
 	necks             [2][]float64
-	throats           hydro.Throats
 	sources           []hydro.Source
-	came              []float64 // the square of the speed at which it arrives
 	brought           []float64 // the square of the speed that each cell's water has paid for
 }
 
 // New returns the dry river.
 func New(r *hydro.River) *Flood {
 	field := func() []float64 { return make([]float64, len(r.Terrain.Bed)) }
-	f := &Flood{Depth: field(), river: r, brought: field(), came: field(), speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
-	framed := func() []float32 { return make([]float32, (r.Terrain.Rows+2)*(r.Terrain.Columns+1)) }
-	f.throats = hydro.Throats{
-		Depth: framed(), Flow: [2][]float32{framed(), framed()},
-		Stride: r.Terrain.Columns + 1, CellSize: r.Terrain.CellSize, Film: float32(2 * r.Settings.DryDepth),
-	}
-	f.throats.Water = f.throats.Depth
+	f := &Flood{Depth: field(), river: r, brought: field(), speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
 	for _, inflow := range r.Inflows {
 		f.sources = append(f.sources, r.Terrain.Source(inflow.Cells))
 	}
@@ -104,11 +96,6 @@ func (f *Flood) step(dt float64) {
 	t := &f.river.Terrain
 	strides := [2]int{1, t.Columns}
 	f.carrySpeeds()
-	f.throats.Forget()
-	for cell, depth := range f.Depth {
-		at := f.framed(cell)
-		f.throats.Depth[at], f.throats.Flow[0][at], f.throats.Flow[1][at] = float32(depth), float32(f.flow[0][cell]), float32(f.flow[1][cell])
-	}
 	for axis, ahead := range strides {
 		for from := range len(t.Bed) - ahead {
 			f.next[axis][from], f.flow[axis][from] = 0, 0
@@ -127,9 +114,6 @@ func (f *Flood) step(dt float64) {
 		}
 	}
 }
-
-// framed returns a cell's place in the planes of f.throats.
-func (f *Flood) framed(cell int) int { return cell + cell/f.river.Terrain.Columns + f.throats.Stride }
 
 func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow float64) {
 	t, settings, face := &f.river.Terrain, &f.river.Settings, f.faces[axis][from]
@@ -163,23 +147,11 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 		// What the water had paid for beyond its speed before a slanting channel's neck grows with that speed's square.
 		had += max(had-neck*u*neck*u, 0) * (1/(neck*neck) - 1)
 	}
-	if drop, own := math.Copysign(1, free)*(near-far), along+across; had > 0 && own > 0 && drop > 0 {
-		choked := func(brought float64) float64 {
-			critical := 2.0 / 3 * (h + brought/(2*gravity)) // a depth
-			return gravity * critical * critical * critical / (h * h)
-		}
-		allowed := math.Inf(1)
-		if had < own {
-			allowed = min(had+2*gravity*drop, choked(had))
-		}
-		beyond := float64(f.throats.Tightness(f.framed(from + to - source)))
-		if share := 2 - min(max(float64(f.throats.Tightness(f.framed(source))), beyond), 4*beyond); share < 1 {
-			// In a throat, water has paid only for the speed that it had in the wider stream, and for part of its gain since.
-			least := min(had, max(share*own, f.came[source]-(freeGain-1)/2*share*own))
-			allowed = min(allowed, choked(least+(had-least)*max(1-9*share, 0)))
-		}
+	if drop := math.Copysign(1, free) * (near - far); had > 0 && had < along+across && drop > 0 {
 		// Bernoulli limits the whole velocity, and no face is taken to have less than half of its square.
-		k = max(k, dt*gravity*math.Abs(slope)/(allowed*max(along/own, 0.5)))
+		critical := 2.0 / 3 * (h + had/(2*gravity)) // a depth
+		allowed := min(had+2*gravity*drop, gravity*critical*critical*critical/(h*h)) * max(along/(along+across), 0.5)
+		k = max(k, dt*gravity*math.Abs(slope)/allowed)
 	}
 	u = 2 * free / (linear + math.Sqrt(linear*linear+4*k*math.Abs(free)))
 	return u, u * h
@@ -230,9 +202,9 @@ func (f *Flood) carrySpeeds() {
 		}
 	}
 	for cell, c := range cells {
-		f.brought[cell], f.came[cell] = 0, c.came[0]+c.came[1]+c.fed
+		f.brought[cell] = 0
 		if added := added(cell); c.in > added || c.fed > 0 && c.in+added > 0 {
-			f.brought[cell] = min((c.sum+added*freeGain*cmp.Or(c.fed, own(cell)))/(c.in+added), mostBrought*f.came[cell])
+			f.brought[cell] = min((c.sum+added*freeGain*cmp.Or(c.fed, own(cell)))/(c.in+added), mostBrought*(c.came[0]+c.came[1]+c.fed))
 		}
 	}
 }
