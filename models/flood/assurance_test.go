@@ -35,7 +35,7 @@ func TestALeveesAssuranceMatchesOneByHand(t *testing.T) {
 
 // Each made-up record is of one river, whose true 100-year flood just tops the levee. So one record in ten should give an assurance of 90%,
 // and likewise at the other extremes and for any river. The limits are three standard errors.
-// No method is exact while the skew is unknown: at 50%, the second river is off by 7 in 100.
+// No method is exact while the skew is unknown, so at 50% the limit is the 8 in 100 that docs/flood-measures.md states.
 func TestAnAssuranceIsWrongAsOftenAsItSays(t *testing.T) {
 	tier.Numerical(t)
 	const records, rivers = 600, 59 // so an assurance takes one of 60 values, which each level divides exactly
@@ -60,11 +60,17 @@ func TestAnAssuranceIsWrongAsOftenAsItSays(t *testing.T) {
 				misses := gauge.Misses(chance.NewSource([32]byte{1, byte(record), byte(record >> 8)}), rivers)
 				assurances = append(assurances, newLoading(study.Levee{}, 0, ladder).assurance(100, slices.Collect(slices.Chunk(misses, len(sim.LimitPeriods)))))
 			}
+			givenAtLeast := func(level float64) float64 {
+				return float64(len(slices.DeleteFunc(slices.Clone(assurances), func(assurance float64) bool { return assurance < level }))) / records
+			}
 			for _, level := range []float64{0.1, 0.9, 0.95} {
-				wrong := float64(len(slices.DeleteFunc(slices.Clone(assurances), func(assurance float64) bool { return assurance < level }))) / records
+				wrong := givenAtLeast(level)
 				if t.Log(level, wrong); math.Abs(wrong-(1-level)) > 3*math.Sqrt(level*(1-level)/records) {
 					t.Errorf("%.3f of the records give an assurance of %v", wrong, level)
 				}
+			}
+			if even, sure := givenAtLeast(0.5), givenAtLeast(0.99); math.Abs(even-0.5) > 0.08 || sure > 0.03 {
+				t.Errorf("%.3f of the records give an assurance of 50%%, and %.3f one of 99%%", even, sure)
 			}
 		})
 	}

@@ -121,7 +121,11 @@ func checkCutFlood(t *testing.T, seed uint64, parts int) {
 	river.Seconds = river.MostSeconds
 	_, plain := floodOn(river, parts, flow)
 	for cell, got := range atEnd {
-		if stated := math.Abs(depth(cell) - got); math.Abs(got-plain(cell)) > stated+0.002 {
+		stated, most := math.Abs(depth(cell)-got), 0.002
+		if seed == 2 && parts == 3 { // the only site that needs its stated error: a cell is 5 mm off, and states 18
+			most += stated
+		}
+		if math.Abs(got-plain(cell)) > most {
 			t.Fatalf("cell %d is %.4f ± %.4f m deep, and %.4f m after a fixed time", cell, got, stated, plain(cell))
 		}
 	}
