@@ -34,6 +34,7 @@ The faults killed, paused, starved, cut off and delayed coordinators, gateways, 
 
 1. **A revoked token came back after `recover`.** One copy had the revocation, and the two older ones elected each other. That happened in 3 of the 6 recoveries that were allowed. [It is fixed](bugs/old-copies-bring-back-a-token.md), and showed in none of 48 later tries, of which 8 were allowed.
 2. **An analyst got a 403 that was meant for the gateway.** Just after clocks were put right, the leader refused a gateway's expired certificate, and the gateway passed that on as a final answer. It took 2 calls of 15,511. It is now a 503, and `TestARefusalOfTheGatewayIsNoAnswerToItsCaller` holds it.
+3. **A backup from a bucket was too slow under load.** It twice passed the two minutes that the checker gives a command. It now [reads small objects in batches](#a-backup-from-a-bucket).
 
 No run sealed a wrong result, lost a job or showed progress falling.
 
@@ -55,14 +56,34 @@ These alarms we put down to the checker, and changed it:
 
 | The alarm | Its cause |
 |---|---|
-| A failed shard's file was refused, and a study was not deleted. | The manual says both. |
+| A failed shard's file was refused, and a study was not deleted. | Such a shard has no file, and such a study needs `runs=all`. |
 | A coordinator did not start. | The checker rewrote its settings while it read them. |
 | Agents had no checkpoint after 30 s. | They were short of processor time, and had not yet begun the form that can be saved. The checker now waits for that. |
 | A coordinator whose clock had been wrong was still catching up after 90 s. | The tracer that set its clock went on stopping it at every system call. Without that, each of 21 such faults mended within 5 s. We did not show the cause more directly. |
 | A job that joined a paused set ran, twice. | A complete set's pause ends once none of its jobs is paused. The ledger means that, and the rule now allows it. |
 | `recover` refused a last restore, whose jobs were then not listed. | Two coordinators had been replaced since the backup, and needed `--lost`. |
 
-One alarm is left. Under load, a backup from a bucket twice passed the two minutes that the checker gives a command, and was still growing. We blamed the bucket's sharing a process with the clients, wrongly: with its own, it had given 2,027 objects by then. A backup reads objects one at a time, which took 60 ms each on those cores. No promise limits that time, but reading ahead would shorten it for any distant bucket.
+A second tester reviewed those changes, from the checker's code and the runs' summaries. The full records had not been kept.
+
+- **The pause** works just as in 0.7.0, in all twelve cases that we tried on both programs. A complete set whose last paused job has ended or been resumed no longer shows as paused, and its next job runs. The manual had left that out. The new rule is a little weaker than it could be, since it needs a job that was seen paused both before and after the submission. No spoilt record tests it.
+- **A failed shard's file** is refused with 404 on purpose, but the manual did not say so. The new rule accepts any refusal there, and not just that one.
+- **The wrong clock** has a likely cause, and no proof. The limit of 90 s is unchanged.
+- **The wait for checkpoints** is longer than it was, and no longer shows how soon the first is saved. Every agent must still have one after it is stopped.
+- The other changes loosen no rule.
+
+## A backup from a bucket
+
+We first blamed the bucket's sharing a process with the clients, wrongly: with its own, it had given only 2,027 objects in the two minutes. A backup read objects one at a time, which took 60 ms each on those cores. Any distant bucket would cost as much.
+
+It now reads up to 16 objects at once, if together they have at most 1 MiB, and then writes them in order. A larger object is read alone, as before. A read that fails in a batch is tried again alone, since a slow link or a bucket that limits its callers may fail only what comes at once.
+
+| Option | Why, or why not |
+|---|---|
+| Batches | We chose these. No read runs while the archive is written, so none is left behind, and a second try has the link to itself. Each batch waits for its slowest read. |
+| A sliding window | It would hide slow reads too, but needs cancelling, and a second try would share the link. |
+| Larger batches | The client gives up after 30 s of silence, and a batch of 1 MiB already needs 35 kB/s for that. |
+
+Sixteen small objects now cost one round trip. The tests show that with a store that holds its answers back, and they fail without the change. We have not timed the gain.
 
 ## What it did not show
 

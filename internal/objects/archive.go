@@ -38,11 +38,11 @@ func heading(name Name) string {
 func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []Name, pinned func() bool, lost int) error {
 	remade := setOf(interim)
 	marked := false
-	for _, name := range slices.Concat(
+	for name, read := range s.getEach(ctx, slices.Concat(
 		slices.DeleteFunc(slices.Clone(names), remade.has),
 		slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !remade.has(name) }),
-	) {
-		data, err := s.Get(ctx, name)
+	)) {
+		err := read.err
 		switch {
 		case !errors.Is(err, ErrNotFound):
 		case !s.Inventory.isWanted(name) && !pinned():
@@ -61,7 +61,7 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 			_, err = io.WriteString(w, heading(name))
 		}
 		if err == nil {
-			_, err = w.Write(data)
+			_, err = w.Write(read.data)
 		}
 		if err != nil {
 			return err
