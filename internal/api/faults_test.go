@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -189,6 +190,23 @@ func TestReceiptsCoverRevocationsAndOutliveNewKeys(t *testing.T) {
 	p.operator.run("replace-keys", filepath.Join(p.Dir, launch.ConfigDir))
 	p = resumePool(t, options)
 	contains(t, p.operator.run("pool", "status"), "HALTED", "which the audit log lacks")
+}
+
+// Otherwise a pool that was rolled back within a second could log another change that passes for the one on a receipt.
+func TestNoChangeIsDatedInTheSecondThatThePoolStartedAgain(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.operator.run("pool", "status")
+	for _, name := range []string{"first", "second", "third"} {
+		p.Stop()
+		started := time.Now().Truncate(time.Second).Add(time.Second)
+		time.Sleep(time.Until(started))
+		p = resumePool(t, launch.Options{Dir: p.Dir})
+		p.operator.run("account", "add", name)
+		if log := p.operator.run("audit-log"); regexp.MustCompile(started.UTC().Format(time.RFC3339) + ".*" + name).MatchString(log) {
+			t.Fatalf("it started at %v, and has:\n%s", started.UTC(), log)
+		}
+	}
 }
 
 func TestDoctorGivesNoAllClearJustAfterACoordinatorHasDied(t *testing.T) {

@@ -99,6 +99,10 @@ func Open(config Config) (*Coordinator, error) {
 	if config.Bucket != nil {
 		config.Replica.Incomplete = func() bool { return !inventory.BucketFilled() }
 	}
+	// Its disk may have gone back in time. A receipt names a change by its index and its second, so no new change may share a lost one's second.
+	if replica.HasStore(config.Replica.Dir) {
+		time.Sleep(time.Second - time.Duration(began.Nanosecond()))
+	}
 	var err error
 	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {
 		return nil, err
