@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -123,22 +127,29 @@ func shardsUpTo(files []jobfile.Variant, end uint64) (shards uint64) {
 // runRound adds the block to every variant, or after an error to none.
 func runRound(ctx context.Context, local *localFlags, variants []*localVariant, block reduce.Block, progress func(uint64)) error {
 	values, errs := make([]*reduce.Value, len(variants)), make([]error, len(variants))
+	var sound []int
 	for i, v := range variants {
-		if v.failed != nil {
-			continue
+		if v.failed == nil {
+			sound = append(sound, i)
 		}
-		runner, err := local.load(jobSource{file: v.Job})
-		if err != nil {
-			return err
-		}
+	}
+	load := func(place int) (*compute.Runner, error) {
+		return local.load(jobSource{file: variants[sound[place]].Job})
+	}
+	err := useInTurn(len(sound), min(cmp.Or(int(local.cores), math.MaxInt), runtime.GOMAXPROCS(0)), load, func(place int, runner *compute.Runner) error {
+		i := sound[place]
+		v := variants[i]
 		runner.Progress = func(ran uint64) { progress(uint64(i)*block.Size() + ran) }
 		errs[i] = runner.Blocks(ctx, []reduce.Block{block}, func(_ int, value *reduce.Value) error { values[i] = value; return nil })
 		v.compared = v.compared || block.Size() > 1
 		v.varies = v.varies || block.Size() > 1 && !runner.AllSame()
-		runner.Close()
-		if errs[i] != nil && !isJobsFault(errs[i]) {
-			return errs[i]
+		if isJobsFault(errs[i]) {
+			return nil
 		}
+		return errs[i]
+	})
+	if err != nil {
+		return err
 	}
 	for i, v := range variants {
 		if v.failed = cmp.Or(v.failed, errs[i]); v.failed == nil {
@@ -146,6 +157,36 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 		}
 	}
 	return nil
+}
+
+// useInTurn gives use each of count kernels in order, up to the first error. Loading and closing one take a
+// single core, often for longer than its block of shards takes on all. So up to atOnce are loaded at a time.
+func useInTurn[Kernel interface{ Close() }](count, atOnce int, load func(int) (Kernel, error), use func(int, Kernel) error) error {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	var hasFailed atomic.Bool
+	last := make(chan struct{})
+	close(last)
+	for i := 0; i < count && !hasFailed.Load(); i++ {
+		before, used := last, make(chan struct{})
+		last = used
+		group.Go(func() error {
+			kernel, err := load(i)
+			if err == nil {
+				defer kernel.Close()
+			}
+			defer close(used)
+			if <-before; hasFailed.Load() {
+				return nil
+			}
+			if err == nil {
+				err = use(i, kernel)
+			}
+			hasFailed.Store(err != nil)
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 func (v *localVariant) result(shards uint64) (client.Job, error) {
