@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -65,12 +66,19 @@ func (h handingOver) Run(ctx context.Context, shard uint64, opts sandbox.RunOpti
 	if err != nil {
 		return result, err
 	}
-	files := make([][]byte, len(result.Outputs))
+	// A shard whose outputs are refused has failed after all, so what it wrote is not what it keeps.
+	if _, refusal := reduce.Leaf(h.source.Contract, shard, result.Outputs); refusal == nil {
+		h.leave(shard, result.Outputs)
+	}
+	return result, nil
+}
+
+func (h handingOver) leave(shard uint64, outputs [][]byte) {
+	files := make([][]byte, len(outputs))
 	for i, output := range h.source.Contract.Outputs {
 		if output.Reduce == contract.Files {
-			files[i] = bytes.Clone(result.Outputs[i]) // which the next shard may overwrite
+			files[i] = bytes.Clone(outputs[i]) // which the next shard may overwrite
 		}
 	}
 	_, _ = h.files.put(sourceShard{h.source, shard}, files) // what finds no room is made again
-	return result, nil
 }
