@@ -21,6 +21,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 func newSweepRunCommand() *cobra.Command {
@@ -80,7 +81,7 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 	}
 	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
 	defer bar.Close()
-	done := uint64(0)
+	done, atOnce := uint64(0), loadedAtOnce(cmd.Context(), local, files)
 	for done < shards {
 		unfinished, end := slices.DeleteFunc(slices.Clone(variants), func(v *localVariant) bool { return v.Contract.Shards <= done }), shards
 		for _, v := range unfinished {
@@ -88,7 +89,7 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 		}
 		block := reduce.Largest(done, end, uint8(bits.Len64(max(done/8, uint64(runtime.GOMAXPROCS(0))))))
 		before, total := shardsUpTo(files, done), shardsUpTo(files, shards)
-		err := runRound(cmd.Context(), local, unfinished, block, func(ran uint64) { bar.Set(before+ran, total, "") })
+		err := runRound(cmd.Context(), local, unfinished, atOnce, block, func(ran uint64) { bar.Set(before+ran, total, "") })
 		if cmd.Context().Err() != nil && err != nil && done > 0 {
 			cmd.PrintErrf("stopped early: each variant keeps its first %s shards\n", count(done))
 			break
@@ -124,8 +125,23 @@ func shardsUpTo(files []jobfile.Variant, end uint64) (shards uint64) {
 	return shards
 }
 
+// mostLoadedBytes bounds the kernels that are loaded at once, which take up to thirty times their size in memory.
+const mostLoadedBytes = 32 << 20
+
+// loadedAtOnce is one where no child can start. The limit on a compilation's memory then meters this whole process.
+func loadedAtOnce(ctx context.Context, local *localFlags, files []jobfile.Variant) int {
+	if _, err := (sandbox.Loader{Engine: sandbox.Engine(local.engine)}).SelfTest(ctx); err != nil {
+		return 1
+	}
+	atOnce := min(cmp.Or(int(local.cores), math.MaxInt), runtime.GOMAXPROCS(0))
+	for _, file := range files {
+		atOnce = min(atOnce, mostLoadedBytes/len(file.Admitted))
+	}
+	return max(atOnce, 1)
+}
+
 // runRound adds the block to every variant, or after an error to none.
-func runRound(ctx context.Context, local *localFlags, variants []*localVariant, block reduce.Block, progress func(uint64)) error {
+func runRound(ctx context.Context, local *localFlags, variants []*localVariant, atOnce int, block reduce.Block, progress func(uint64)) error {
 	values, errs := make([]*reduce.Value, len(variants)), make([]error, len(variants))
 	var sound []int
 	for i, v := range variants {
@@ -136,7 +152,7 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 	load := func(place int) (*compute.Runner, error) {
 		return local.load(jobSource{file: variants[sound[place]].Job})
 	}
-	err := useInTurn(len(sound), min(cmp.Or(int(local.cores), math.MaxInt), runtime.GOMAXPROCS(0)), load, func(place int, runner *compute.Runner) error {
+	err := useInTurn(len(sound), atOnce, load, func(place int, runner *compute.Runner) error {
 		i := sound[place]
 		v := variants[i]
 		runner.Progress = func(ran uint64) { progress(uint64(i)*block.Size() + ran) }

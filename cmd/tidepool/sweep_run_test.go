@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -134,4 +135,24 @@ func TestVariantsLoadSideBySideAndRunInOrderUpToTheFirstError(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFewerVariantsAreLoadedAtOnceIfTheyAreLargeOrNoChildCanStart(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	check := func(what string, local localFlags, kernelBytes, want int) {
+		t.Helper()
+		local.engine = string(sandbox.Wazero)
+		files := []jobfile.Variant{{Job: &jobfile.Job{Admitted: []byte{0}}}, {Job: &jobfile.Job{Admitted: make([]byte, kernelBytes)}}}
+		if got := loadedAtOnce(t.Context(), &local, files); got != want {
+			t.Errorf("%s: %d are loaded at once, and not %d", what, got, want)
+		}
+	}
+	check("small kernels", localFlags{}, 1, 8)
+	check("three cores", localFlags{cores: 3}, 1, 3)
+	check("a large kernel", localFlags{}, mostLoadedBytes/2, 2)
+	check("one past the bound", localFlags{}, mostLoadedBytes+1, 1)
+	absent := filepath.Join(t.TempDir(), "absent") // wazero's child needs a temporary folder
+	t.Setenv("TMPDIR", absent)
+	t.Setenv("TMP", absent)
+	check("no child", localFlags{}, 1, 1)
 }
