@@ -136,4 +136,4 @@ All four gave one hash, and their floods still skipped ahead. Any other job with
 
 The forecast now goes by each job's own shards, and says "or more" while any job has not begun. A first form let jobs with the same kernel and arguments speak for each other. One scenario's levees failed far less often than the baseline's, so that was up to 1.9 times too long. The price of today's rule is that a study with many scenarios shows only a low floor until its last job begins.
 
-A job that reads kept files now comes after its sources, and takes the files that their own check has made. They wait in 256 MiB of memory and 8 GiB of the temporary folder. A reader still checks each against its contract, and makes any that is missing, as in a sample. That town took 71 s and 403 CPU-seconds on six cores, and now takes 30 and 162. A second pair of runs, beside other work, took 130 and 70 s.
+A job that reads kept files now comes after its sources, and takes the files that their own check has made. They wait in 256 MiB of memory and 8 GiB of the temporary folder. A reader still checks each against its contract, and makes any that is missing, as in a sample. That town took 71 s and 403 CPU-seconds on six cores, and now takes 30 and 162. A second pair of runs, beside other work, took 130 and 70 s. A first form also handed over the file of a shard whose outputs were refused, and so accused a reader that had rightly seen it empty.
