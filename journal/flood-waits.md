@@ -111,6 +111,8 @@ These are seconds of one run of each commit, on six cores and six agents of a cr
 
 On 32 cores that one flood is the critical path. It runs three times in a row: a first vote, its confirmers, and the replay. Call its time T, and allow 8 s to start, compile and export. With a restart before each vote, the demo takes 8 + 2 × (10 + 4.7 + T) + T, which is 76 s for a T of 13. Without, it takes 10 + 3 T, or 49 s. Those are sums, and no measurement. Removing the skip has since given that flood 6% more steps.
 
+**The mends below are built and tested, but are not in the release.** Speed waits while a known wrong answer has a fix left to try, and [a swift river's bridge](bugs/swift-river-passes-a-bridge-too-easily.md) has one. Commit 2a6e5b2c has them all, and the next one takes them out, so revert that to have them back.
+
 | Option | Verdict |
 |---|---|
 | Start again after 30 s | Not built. It only moves the loss to other studies, and trebles it. |
@@ -119,7 +121,7 @@ On 32 cores that one flood is the critical path. It runs three times in a row: a
 | Start every unknown job in the resumable form | Not built. Every new kernel would wait 60% longer for its code, and code that mostly calls loses up to 9%. |
 | **Start a study's jobs of up to 500 shards in the resumable form, and keep to it** | Chosen. Floods differ twentyfold, and lose at most 4% in that form. A study with only short floods waits 1.7 s longer for each agent's first shard. |
 
-An agent also compiles a kernel once for all the jobs that wait for it. These are single runs in turn on the same six cores, where the CPU time bounds the demo. The machine was busiest during the first. Another run of that code took 113 s and 624 CPU-seconds, and another of the last took 79 and 408.
+With the other change, an agent compiles a kernel once for all the jobs that wait for it. These are single runs in turn on the same six cores, where the CPU time bounds the demo. The machine was busiest during the first. Another run of that code took 113 s and 624 CPU-seconds, and another of the last took 79 and 408.
 
 | Code | Seconds | CPU-seconds | Seconds of runs that were thrown away |
 |---|---|---|---|
@@ -132,8 +134,8 @@ All four gave one hash, and their floods still skipped ahead. Any other job with
 
 ## The check of a study in full mode
 
-`flood verify` begins with the jobs of fewest shards, and its forecast took their pace for that of all the rest. In full mode those included the jobs that price the years, each of which solved all of its floods again to get their files. For the made-up town with 400 years and four scenarios, the forecast was 74 s with 23 s to go.
+`flood verify` begins with the jobs of fewest shards, and its forecast took their pace for that of all the rest. In full mode those include the jobs that price the years, each of which solves all of its floods again to get their files. For the made-up town with 400 years and four scenarios, the forecast was 74 s with 23 s to go.
 
 The forecast now goes by each job's own shards, and says "or more" while any job has not begun. A first form let jobs with the same kernel and arguments speak for each other. One scenario's levees failed far less often than the baseline's, so that was up to 1.9 times too long. The price of today's rule is that a study with many scenarios shows only a low floor until its last job begins.
 
-A job that reads kept files now comes after its sources, and takes the files that their own check has made. They wait in 256 MiB of memory and 8 GiB of the temporary folder. A reader still checks each against its contract, and makes any that is missing, as in a sample. That town took 71 s and 403 CPU-seconds on six cores, and now takes 30 and 162. A second pair of runs, beside other work, took 130 and 70 s. A first form also handed over the file of a shard whose outputs were refused, and so accused a reader that had rightly seen it empty.
+In commit 2a6e5b2c, which is held back as above, a job that reads kept files comes after its sources, and takes the files that their own check has made. They wait in 256 MiB of memory and 8 GiB of the temporary folder. A reader still checks each against its contract, and makes any that is missing, as in a sample. That town took 71 s and 403 CPU-seconds on six cores, and there takes 30 and 162. A second pair of runs, beside other work, took 130 and 70 s. A first form also handed over the file of a shard whose outputs were refused, and so accused a reader that had rightly seen it empty.

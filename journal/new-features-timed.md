@@ -2,7 +2,7 @@
 
 ## Method
 
-Each feature ran through the command line, the API and Python, on made-up inputs that nobody had tuned on. These are single runs on six cores of a crowded machine, with the pool on the same cores, so a factor of two means little. The code was of just before the solver's skip was removed. It had the two changes to [how agents start a study](flood-waits.md#why-the-demo-doubled), which bear only on a study's jobs on a pool.
+Each feature ran through the command line, the API and Python, on made-up inputs that nobody had tuned on. These are single runs on six cores of a crowded machine, with the pool on the same cores, so a factor of two means little. The code was of just before the solver's skip was removed. It had two trial changes to [how agents start a study](flood-waits.md#why-the-demo-doubled), which bear only on a study's jobs on a pool.
 
 ## Seconds
 
@@ -51,6 +51,6 @@ The study's first run took 27 s on this machine, and 60 s on six agents. The swe
 
 ## The gaps
 
-1. **`sweep run` loaded each variant on one core, in every round.** That took 62 ms for a kernel in Go, which was more than its shards. It now loads as many at once as there are cores, up to 32 MiB of kernels, and still runs each in turn on all. Without that bound, 32 small kernels took 2.4 GB on the interpreter, against 1.0 GB with it. Where no child can start it loads one, since 32 compilations in one process passed their limit on memory. The 1,000 variants take 16 s in place of 63. The example's 50 variants of 40 shards take 6.7 s in place of 13.2, twice by turns, with the same table. Running variants side by side was not built, since one costly variant would then have a single core.
+1. **`sweep run` loads each variant on one core, in every round.** That takes 62 ms for a kernel in Go, which is more than its shards. Commit 2a6e5b2c, which is [held back](flood-waits.md#why-the-demo-doubled), loads as many at once as there are cores, up to 32 MiB of kernels, and still runs each in turn on all. Without that bound, 32 small kernels took 2.4 GB on the interpreter, against 1.0 GB with it. Where no child can start it loads one, since 32 compilations in one process passed their limit on memory. The 1,000 variants take 16 s in place of 63. The example's 50 variants of 40 shards take 6.7 s in place of 13.2, twice by turns, with the same table. Running variants side by side was not built, since one costly variant would then have a single core.
 2. **The command's table asks for each variant**, so it takes 16 times as long as the API's for 10,000. It needs their exact outputs, for any quantile and for `--name`. One request for many variants' outputs would mend it, but that is a new endpoint, and was not built.
 3. **An agent starts a process for each variant**, which bounds a sweep of empty shards.

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +24,9 @@ var ErrWrongFile = errors.New("its source does not make that file")
 // thousands cannot start again for each. So it waits after all, once it has started again 2^n times, where n shards
 // already wait for it. The number that wait thus grows only with the logarithm of the files that one shard opens.
 type workshop struct {
-	reader   *compute.Runner // whose timeout holds for all
-	runners  *runners
-	files    *fileStore
-	handover *Handover
+	reader  *compute.Runner // whose timeout holds for all
+	runners *runners
+	files   *fileStore
 
 	mu     sync.Mutex
 	making map[sourceShard]chan struct{} // each is closed at the end of the try
@@ -56,16 +54,6 @@ func newWorkshop(engine sandbox.Engine) *workshop {
 	w := &workshop{files: newFileStore(), making: map[sourceShard]chan struct{}{}}
 	w.runners = newRunners(engine, w.remake)
 	return w
-}
-
-// load returns the export's own runner, which closes the workshop.
-func (w *workshop) load(export *bundle.Export, handover *Handover) (*compute.Runner, error) {
-	w.handover = handover
-	runner, err := w.runners.load(&export.Recipe)
-	if err == nil {
-		w.reader, runner.OnClose = runner, w.close
-	}
-	return runner, err
 }
 
 func (w *workshop) close() {
@@ -100,7 +88,7 @@ func (w *workshop) remake(input contract.Input, source *bundle.Recipe) inputs.Ke
 		Read: func(ctx context.Context, file uint64, p []byte, within uint64) error {
 			return w.read(ctx, sourceShard{source, file}, output, p, within)
 		},
-		Discard: func(file uint64) { w.forget(sourceShard{source, file}) },
+		Discard: func(file uint64) { w.files.forget(sourceShard{source, file}) },
 	}
 }
 
@@ -114,19 +102,14 @@ func (w *workshop) read(ctx context.Context, s sourceShard, output int, p []byte
 		if err = made.readAt(output, p, within); err == nil || triesLeft == 0 {
 			return err
 		}
-		w.forget(s)
+		w.files.forget(s)
 	}
-}
-
-func (w *workshop) forget(s sourceShard) {
-	w.files.forget(s)
-	w.handover.forget(s)
 }
 
 // open returns a shard's files to the running shard whose context it is given.
 func (w *workshop) open(ctx context.Context, s sourceShard) (made *madeShard, err error) {
 	reader, _ := ctx.Value(tryKey{}).(try)
-	if made = cmp.Or(w.files.get(s), w.handover.get(s)); made != nil {
+	if made = w.files.get(s); made != nil {
 		return made, nil
 	} else if reader.mustQuit {
 		return nil, missingFile{s}

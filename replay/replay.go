@@ -46,11 +46,6 @@ func (m *Mismatch) Error() string {
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
 // The runner reads its inputs from the export, which must stay open, and makes each kept file that a shard opens again.
 func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
-	return (*Handover)(nil).Load(export, engine)
-}
-
-// Load is the function [Load], but takes what kept files it can from h.
-func (h *Handover) Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
 	// A faulty machine must not accuse an honest pool.
 	if err := sandbox.SelfTest(engine); err != nil {
 		return nil, err
@@ -58,7 +53,12 @@ func (h *Handover) Load(export *bundle.Export, engine sandbox.Engine) (*compute.
 	if err := CheckKernel(export); err != nil {
 		return nil, err
 	}
-	return newWorkshop(engine).load(export, h)
+	w := newWorkshop(engine)
+	runner, err := w.runners.load(&export.Recipe)
+	if err == nil {
+		w.reader, runner.OnClose = runner, w.close
+	}
+	return runner, err
 }
 
 // File replays the export at path on all cores, and returns its result hash if every subtree matches.

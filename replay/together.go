@@ -23,8 +23,8 @@ type Share struct {
 
 // Together checks several exports on the same cores, so that one's last shards leave none idle.
 type Together struct {
-	// Load is called for one export at a time, and only once its shards are about to be needed. It ends in [Handover.Load].
-	Load func(*bundle.Export, *Handover) (*compute.Runner, error)
+	// Load is called for one export at a time, and only once its shards are about to be needed.
+	Load func(*bundle.Export) (*compute.Runner, error)
 	// Cores is the most shards that run at once. Zero is one on each of this machine's cores.
 	Cores int
 	// Progress, if set, is told how many shards of all the shares have run. Calls do not overlap.
@@ -32,7 +32,6 @@ type Together struct {
 }
 
 // Check is [Check] for each share. It starts with those of fewest shards, which could not fill the cores at the end.
-// But one that reads kept files waits for all that could be its sources, and takes the files from them.
 // It returns the first in that order that fails, whichever did so first in time.
 func (t Together) Check(ctx context.Context, shares []Share) (failed int, err error) {
 	order := make([]int, len(shares))
@@ -41,19 +40,11 @@ func (t Together) Check(ctx context.Context, shares []Share) (failed int, err er
 		order[i], turns.total = i, turns.total+Shards(share.Subtrees)
 		turns.timings = append(turns.timings, timing{shards: Shards(share.Subtrees)})
 	}
-	sources := func(i int) int { return len(shares[i].Export.Sources) } // a reader has more than any of its sources
-	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(cmp.Compare(sources(a), sources(b)), cmp.Compare(Shards(shares[a].Subtrees), Shards(shares[b].Subtrees)))
-	})
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(Shards(shares[a].Subtrees), Shards(shares[b].Subtrees)) })
 	turns.changed.L = &turns.mu
-	handover := newHandover(shares)
-	defer handover.files.close()
 	slots, errs := semaphore.NewWeighted(int64(turns.cores)), make([]error, len(shares))
 	var running sync.WaitGroup
-	for place, i := range order {
-		if place > 0 && sources(i) > sources(order[place-1]) {
-			running.Wait()
-		}
+	for _, i := range order {
 		share, own := shares[i], ctx
 		later, stopLater := context.WithCancel(own)
 		defer stopLater()
@@ -61,12 +52,11 @@ func (t Together) Check(ctx context.Context, shares []Share) (failed int, err er
 		finishUpTo := turns.await(Shards(share.Subtrees))
 		var runner *compute.Runner
 		if errs[i] = own.Err(); errs[i] == nil {
-			runner, errs[i] = t.Load(share.Export, handover)
+			runner, errs[i] = t.Load(share.Export)
 		}
 		if errs[i] != nil {
 			break
 		}
-		handover.collectFrom(runner)
 		runner.Program, runner.Progress = inSlots{runner.Program, slots, turns, &turns.timings[i]}, finishUpTo
 		running.Go(func() {
 			errs[i] = Check(own, runner, share.Subtrees, nil)

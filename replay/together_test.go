@@ -46,7 +46,7 @@ func (s sleeper) Run(ctx context.Context, _ uint64, _ sandbox.RunOptions) (sandb
 
 func (s sleeper) Close() { s.loaded.Add(-1) }
 
-func (w *workshop) load(export *bundle.Export, _ *replay.Handover) (*compute.Runner, error) {
+func (w *workshop) load(export *bundle.Export) (*compute.Runner, error) {
 	synctest.Wait() // a real kernel loads slowly enough for the last one to have begun
 	rise(&w.loaded, &w.mostLoaded)
 	return &compute.Runner{Contract: export.Contract, Program: sleeper{w, time.Duration(len(export.Contract.Args)) * time.Second}}, nil

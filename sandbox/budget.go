@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/memo"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
 )
 
@@ -62,13 +61,11 @@ type Budget struct {
 	limits func() Limits
 	quick  chan struct{}
 	slow   slowLane
-	// compiling has code by its name, only until those who wait for it have it.
-	compiling *memo.Cache[string, []byte]
 }
 
 // NewBudget returns a budget that calls limits as its tasks run, so they may change.
 func NewBudget(limits func() Limits) *Budget {
-	return &Budget{limits: limits, quick: make(chan struct{}, quickTasks), compiling: memo.OfBytes[string](0)}
+	return &Budget{limits: limits, quick: make(chan struct{}, quickTasks)}
 }
 
 // Admit is [AdmitNew]. An error is the kernel's fault, unless it is [ErrHost] or that of ctx.

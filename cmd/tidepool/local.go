@@ -116,7 +116,7 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 	}
 	switch {
 	case source.export != nil:
-		runner, err = source.handover.Load(source.export, f.engineForExport())
+		runner, err = replay.Load(source.export, f.engineForExport())
 	case source.onPool != nil:
 		runner, err = source.onPool.load(sandbox.Engine(f.engine), source.contract)
 	default:
@@ -152,8 +152,8 @@ func (f *localFlags) recomputeTogether(cmd *cobra.Command, shares []replay.Share
 	var forecast replay.Forecast
 	bar.Forecast = func() string { return describeTimeLeft(forecast.Left, forecast.AtLeast) }
 	return replay.Together{
-		Load: func(export *bundle.Export, handover *replay.Handover) (*compute.Runner, error) {
-			return f.load(jobSource{contract: export.Contract, export: export, handover: handover})
+		Load: func(export *bundle.Export) (*compute.Runner, error) {
+			return f.load(jobSource{contract: export.Contract, export: export})
 		},
 		Cores: int(f.cores),
 		Progress: func(done, total uint64, now replay.Forecast) {
@@ -175,7 +175,6 @@ type jobSource struct {
 	contract *contract.Contract
 	file     *jobfile.Job
 	export   *bundle.Export
-	handover *replay.Handover // which may have some of the export's kept inputs
 	onPool   *poolJob
 }
 

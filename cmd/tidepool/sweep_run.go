@@ -4,24 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 func newSweepRunCommand() *cobra.Command {
@@ -81,7 +76,7 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 	}
 	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
 	defer bar.Close()
-	done, atOnce := uint64(0), loadedAtOnce(cmd.Context(), local, files)
+	done := uint64(0)
 	for done < shards {
 		unfinished, end := slices.DeleteFunc(slices.Clone(variants), func(v *localVariant) bool { return v.Contract.Shards <= done }), shards
 		for _, v := range unfinished {
@@ -89,7 +84,7 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 		}
 		block := reduce.Largest(done, end, uint8(bits.Len64(max(done/8, uint64(runtime.GOMAXPROCS(0))))))
 		before, total := shardsUpTo(files, done), shardsUpTo(files, shards)
-		err := runRound(cmd.Context(), local, unfinished, atOnce, block, func(ran uint64) { bar.Set(before+ran, total, "") })
+		err := runRound(cmd.Context(), local, unfinished, block, func(ran uint64) { bar.Set(before+ran, total, "") })
 		if cmd.Context().Err() != nil && err != nil && done > 0 {
 			cmd.PrintErrf("stopped early: each variant keeps its first %s shards\n", count(done))
 			break
@@ -125,47 +120,25 @@ func shardsUpTo(files []jobfile.Variant, end uint64) (shards uint64) {
 	return shards
 }
 
-// mostLoadedBytes bounds the kernels that are loaded at once, which take up to thirty times their size in memory.
-const mostLoadedBytes = 32 << 20
-
-// loadedAtOnce is one where no child can start. The limit on a compilation's memory then meters this whole process.
-func loadedAtOnce(ctx context.Context, local *localFlags, files []jobfile.Variant) int {
-	if _, err := (sandbox.Loader{Engine: sandbox.Engine(local.engine)}).SelfTest(ctx); err != nil {
-		return 1
-	}
-	atOnce := min(cmp.Or(int(local.cores), math.MaxInt), runtime.GOMAXPROCS(0))
-	for _, file := range files {
-		atOnce = min(atOnce, mostLoadedBytes/len(file.Admitted))
-	}
-	return max(atOnce, 1)
-}
-
 // runRound adds the block to every variant, or after an error to none.
-func runRound(ctx context.Context, local *localFlags, variants []*localVariant, atOnce int, block reduce.Block, progress func(uint64)) error {
+func runRound(ctx context.Context, local *localFlags, variants []*localVariant, block reduce.Block, progress func(uint64)) error {
 	values, errs := make([]*reduce.Value, len(variants)), make([]error, len(variants))
-	var sound []int
 	for i, v := range variants {
-		if v.failed == nil {
-			sound = append(sound, i)
+		if v.failed != nil {
+			continue
 		}
-	}
-	load := func(place int) (*compute.Runner, error) {
-		return local.load(jobSource{file: variants[sound[place]].Job})
-	}
-	err := useInTurn(len(sound), atOnce, load, func(place int, runner *compute.Runner) error {
-		i := sound[place]
-		v := variants[i]
+		runner, err := local.load(jobSource{file: v.Job})
+		if err != nil {
+			return err
+		}
 		runner.Progress = func(ran uint64) { progress(uint64(i)*block.Size() + ran) }
 		errs[i] = runner.Blocks(ctx, []reduce.Block{block}, func(_ int, value *reduce.Value) error { values[i] = value; return nil })
 		v.compared = v.compared || block.Size() > 1
 		v.varies = v.varies || block.Size() > 1 && !runner.AllSame()
-		if isJobsFault(errs[i]) {
-			return nil
+		runner.Close()
+		if errs[i] != nil && !isJobsFault(errs[i]) {
+			return errs[i]
 		}
-		return errs[i]
-	})
-	if err != nil {
-		return err
 	}
 	for i, v := range variants {
 		if v.failed = cmp.Or(v.failed, errs[i]); v.failed == nil {
@@ -173,36 +146,6 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 		}
 	}
 	return nil
-}
-
-// useInTurn gives use each of count kernels in order, up to the first error. Loading and closing one take a
-// single core, often for longer than its block of shards takes on all. So up to atOnce are loaded at a time.
-func useInTurn[Kernel interface{ Close() }](count, atOnce int, load func(int) (Kernel, error), use func(int, Kernel) error) error {
-	var group errgroup.Group
-	group.SetLimit(atOnce)
-	var hasFailed atomic.Bool
-	last := make(chan struct{})
-	close(last)
-	for i := 0; i < count && !hasFailed.Load(); i++ {
-		before, used := last, make(chan struct{})
-		last = used
-		group.Go(func() error {
-			kernel, err := load(i)
-			if err == nil {
-				defer kernel.Close()
-			}
-			defer close(used)
-			if <-before; hasFailed.Load() {
-				return nil
-			}
-			if err == nil {
-				err = use(i, kernel)
-			}
-			hasFailed.Store(err != nil)
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 func (v *localVariant) result(shards uint64) (client.Job, error) {

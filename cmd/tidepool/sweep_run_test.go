@@ -7,12 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -94,65 +90,4 @@ func TestEachVariantIsTheJobThatItStandsFor(t *testing.T) {
 			}
 		}
 	}
-}
-
-type countedKernel struct{ loaded *atomic.Int64 }
-
-func (k countedKernel) Close() { k.loaded.Add(-1) }
-
-func TestVariantsLoadSideBySideAndRunInOrderUpToTheFirstError(t *testing.T) {
-	const count, atOnce, never = 40, 4, -1
-	for _, test := range []struct{ badLoad, badRun, wantUsed int }{{never, never, count}, {9, never, 9}, {10, 9, 10}, {0, never, 0}} {
-		synctest.Test(t, func(t *testing.T) {
-			var loaded atomic.Int64
-			used, began := 0, time.Now()
-			err := useInTurn(count, atOnce, func(i int) (countedKernel, error) {
-				if i == test.badLoad {
-					return countedKernel{}, os.ErrNotExist
-				}
-				if loaded.Add(1) > atOnce {
-					t.Errorf("too many are loaded with variant %d", i)
-				}
-				time.Sleep(time.Second - time.Duration(i%atOnce))
-				return countedKernel{&loaded}, nil
-			}, func(i int, _ countedKernel) error {
-				if used++; i != used-1 {
-					t.Errorf("variant %d had turn %d", i, used-1)
-				}
-				if i == test.badRun {
-					return os.ErrClosed
-				}
-				return nil
-			})
-			var want error
-			if test.badRun != never {
-				want = os.ErrClosed
-			} else if test.badLoad != never {
-				want = os.ErrNotExist
-			}
-			if took := time.Since(began); !errors.Is(err, want) || used != test.wantUsed || loaded.Load() != 0 || took > count/atOnce*time.Second {
-				t.Errorf("%+v: got %v after %d variants and %v, with %d still loaded", test, err, used, took, loaded.Load())
-			}
-		})
-	}
-}
-
-func TestFewerVariantsAreLoadedAtOnceIfTheyAreLargeOrNoChildCanStart(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	check := func(what string, local localFlags, kernelBytes, want int) {
-		t.Helper()
-		local.engine = string(sandbox.Wazero)
-		files := []jobfile.Variant{{Job: &jobfile.Job{Admitted: []byte{0}}}, {Job: &jobfile.Job{Admitted: make([]byte, kernelBytes)}}}
-		if got := loadedAtOnce(t.Context(), &local, files); got != want {
-			t.Errorf("%s: %d are loaded at once, and not %d", what, got, want)
-		}
-	}
-	check("small kernels", localFlags{}, 1, 8)
-	check("three cores", localFlags{cores: 3}, 1, 3)
-	check("a large kernel", localFlags{}, mostLoadedBytes/2, 2)
-	check("one past the bound", localFlags{}, mostLoadedBytes+1, 1)
-	absent := filepath.Join(t.TempDir(), "absent") // wazero's child needs a temporary folder
-	t.Setenv("TMPDIR", absent)
-	t.Setenv("TMP", absent)
-	check("no child", localFlags{}, 1, 1)
 }

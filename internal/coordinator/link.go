@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -123,17 +122,7 @@ type announcement struct {
 }
 
 func (t *tenure) isLong(j *ledger.Job) bool {
-	return t.dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds() || t.isSmallStepOfStudy(j)
-}
-
-// isSmallStepOfStudy finds the jobs whose mean says nothing of their longest shard: one flood can take twenty times
-// as long as the next. Each of its voters would start it again, one after another. See journal/flood-waits.md.
-func (t *tenure) isSmallStepOfStudy(j *ledger.Job) bool {
-	if !j.Running() || j.Contract().Shards > wire.FewShards {
-		return false
-	}
-	set := t.ledger.SetOf(j)
-	return set != nil && set.Record().Kind == schema.SetKind_SET_KIND_STUDY
+	return t.dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds()
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {

@@ -53,33 +53,6 @@ func TestAGatewayIsToldOnceAShardHasProvedLong(t *testing.T) {
 	}
 }
 
-func TestOnlyAStudysSmallJobsAreCalledLongFromTheirStart(t *testing.T) {
-	const set, member = testJob + 1, testJob + 2
-	for _, test := range []struct {
-		kind     schema.SetKind
-		shards   uint64
-		wantLong bool
-	}{
-		{schema.SetKind_SET_KIND_STUDY, wire.FewShards, true},
-		{schema.SetKind_SET_KIND_STUDY, wire.FewShards + 1, false},
-		{schema.SetKind_SET_KIND_SWEEP, wire.FewShards, false},
-	} {
-		r := newRig(t, 1, 1)
-		c := *r.contract
-		c.Shards = test.shards
-		r.do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: &schema.Set{Id: set, Analyst: "ana", Key: "key", Kind: test.kind}}}})
-		r.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{
-			Order: &schema.Order{Id: member, Analyst: "ana", Contract: c.Encode(), SubmittedKernel: c.Kernel[:], Set: set, Place: "floods"},
-		}}})
-		r.join(1, 2, 3, 4)
-		r.tick()
-		told := r.link.announced
-		if told[member] == nil || told[member].IsLong != test.wantLong || told[testJob].GetIsLong() {
-			t.Errorf("a gateway is told %v of a %v's job of %d shards, and %v of a job in no set", told[member], test.kind, test.shards, told[testJob])
-		}
-	}
-}
-
 func TestAGatewayIsToldARechecksLongerTimeout(t *testing.T) {
 	const timeoutMs = 3e6
 	r := newRig(t, 1, 1)

@@ -54,8 +54,6 @@ const (
 	MaxHeld = 8 * MaxSlots
 	// LongShard is the running time above which a shard gets checkpoints.
 	LongShard = 10 * time.Second
-	// FewShards bounds a job that waits for its longest shard. Starting that again costs it more than running all with checkpoints.
-	FewShards = 500
 	// MaxLabelBytes bounds an agent's name, version and platform.
 	MaxLabelBytes = 100
 	// MaxEngines bounds those that an agent says it has.
