@@ -16,10 +16,10 @@ from harness.status import leader
 isolate()
 
 GATEWAYS = ("g1", "g2")
-HOSTS.update({name: f"10.77.0.{1 if name in THREE else 2}{name[1]}" for name in THREE + GATEWAYS})
+HOSTS.update({name: f"10.64.0.{1 if name in THREE else 2}{name[1]}" for name in THREE + GATEWAYS})
 inside, holder = new_network(*GATEWAYS)
 configure(f"ip link add name near type veth peer name far netns {holder}")
-for host in ["10.77.0.1", *(HOSTS[name] for name in THREE)]:
+for host in ["10.64.0.1", *(HOSTS[name] for name in THREE)]:
     configure(f"ip addr add {host}/24 dev near")
 for name in GATEWAYS:
     configure(f"ip addr add {HOSTS[name]}/24 dev far", inside)

@@ -24,11 +24,11 @@ FIVE = "--cut-from-two" in sys.argv
 isolate()
 
 inside, outside = jumbo_networks()
-configure("ip addr add 10.77.0.3/24 dev near0")
-configure("ip route add 10.77.0.3 via 10.77.2.1", outside)
+configure("ip addr add 10.64.0.3/24 dev near0")
+configure("ip route add 10.64.0.3 via 10.64.2.1", outside)
 names = [*THREE, "c4", "c5"] if FIVE else list(THREE)
 if FIVE:
-    HOSTS["c2"] = HOSTS["c3"] = "10.77.0.3"
+    HOSTS["c2"] = HOSTS["c3"] = "10.64.0.3"
     for name in names:
         new_disk(data(name), 320)
 new_pool(names)
@@ -48,7 +48,7 @@ devices = [("far1", inside), ("near1", outside)] * ("--peers-only" not in sys.ar
 if FIVE:
     devices = []
     configure(f"fallocate -l {shutil.disk_usage(data('c4')).free - (30 << 20)} {data('c4')}/filler")
-    configure("ip route add blackhole 10.77.0.3/32", inside)
+    configure("ip route add blackhole 10.64.0.3/32", inside)
 for device, where in devices:
     if "--firewall" not in sys.argv:
         configure(f"tc qdisc add dev {device} root tbf rate 1gbit burst 2000 limit 1m", where)
