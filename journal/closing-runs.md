@@ -53,7 +53,7 @@ Disk and speeds are level. Memory is not quite: the heap's goal grows by about 2
 
 ## 900 machines
 
-[performance.md](../docs/performance.md#a-study-in-which-every-year-is-solved) has the figures. All 900 slots stayed busy through the leader's power cut, by the pool's own count every 5 s, and runs went on at about 210 a second.
+[performance.md](figures-of-earlier-releases.md#a-study-in-which-every-year-is-solved) has the figures. All 900 slots stayed busy through the leader's power cut, by the pool's own count every 5 s, and runs went on at about 210 a second.
 The same study on 26 machines of 8 cores, with no fault and an earlier kernel, had taken 2.13 at 2.015 runs a shard. We did not run it without the fault, so we cannot say how much of the 2.22 is due to that.
 Starting the machines took ten minutes and over two fifths of what we could spend, so the study was sized to seven minutes, not ten. Its machines differed by 3.3 times in speed.
 

@@ -44,3 +44,13 @@ again by the time it asks go unseen, and do no harm. Settings, accounts and bans
 Gateways and keepers keep the receipt of the pool's newest change. A gateway shows it to each new leader before it passes on any request or agent.
 
 A halted pool refuses an operator too, if a gateway or keeper shows that the lost writes ended their token. Any other operator can accept the loss, and until then nobody can be given a new token. The halted pool repeats the revocations and bans that its gateways and keepers have kept. Receipts outlive [new keys](../docs/operating.md#replace-the-keys). Those of a retired key count only from a gateway, a keeper or the holder of an account, and only until the next epoch.
+
+## Two changes in one second
+
+A change's receipt names its entry in the audit log by index and second. A test once rolled a pool back and started it again within one second, and the pool logged another entry at that index. The receipt passed, and the pool did not halt.
+
+| Option | Verdict |
+|---|---|
+| Put the entry's hash in the receipt | It needs a new format, which a coordinator of 0.7.0 would ignore in a mixed pool. |
+| Date changes a second ahead after a start | Two starts in one second would still share a date. |
+| **A coordinator with a store waits for the next second before it opens it** | Chosen. It costs half a second on average, at each start but the first. |

@@ -53,7 +53,8 @@ Its hosts were other machines, and its fault searches were no longer made smalle
 
 ## The main job, the maps and the day
 
-The manual has [the figures](../docs/performance.md#the-main-job-on-080). `field` and `field-maps` ran at 10cf1ae6, and the day at 8e17b615. Release 0.4.0 had 2.50 for a warm `field` job at 2.09 runs a shard, 4.39 for the maps, and 5.23 for `brisk`, on hosts like these.
+`field` had stretches of 3.13, 2.71 and 2.60, and 2.77 with the leader killed. The day was 99.9% busy, with 3.59 times the work offered as accepted, and a p99 of 4.7 shard times for small jobs. `field-maps` had 3.65, 3.78 and 3.56.
+`field` and `field-maps` ran at 10cf1ae6, and the day at 8e17b615. Release 0.4.0 had 2.50 for a warm `field` job at 2.09 runs a shard, 4.39 for the maps, and 5.23 for `brisk`, on hosts like these.
 
 - **`field` no longer loses its time to third votes.** A warm job took 2.13 runs a shard, but a stretch of 2.60. Its fleet was 93% busy at two thirds of its time and 77% at five sixths, and the last 1% took 28 s.
 - **The maps' values lag.** In the first job the fleet was idle for the last 50 s. No core was full, so we blamed an upload's small window over a long round trip. With that mended, a first job took 3.73 in place of 3.65, and its result was not checked.
@@ -77,4 +78,27 @@ Only the last kept small jobs within ten shard times, and all are far from 200,0
 The valley has 8 by 7 cells of 200 m, and each year draws its flow and roughness. It ran at 207acaca on eight hosts of 8 cores, with two gateways.
 The floods took under five minutes. Pricing them took fourteen, at 90 to 130 shards a second, since each of a shard's 20 small files was a request to the leader. With [parcels](reading-kept-files.md) (17606471) they took under half a minute.
 
-`flood verify` begins with the pricing, whose shards make their floods again. It counted those shards like any others, and so forecast 14 hours on 8 cores. We took that for a fault and stopped it after six minutes, and then began it again.
+`flood verify` begins with the pricing, whose shards make their floods again. It counted those shards like any others, and so forecast 14 hours on 8 cores. We took that for a fault and stopped it after six minutes, and then began it again. It matched after 62 minutes.
+
+## The closing runs
+
+`field`, `day` and `surge` ran side by side at 79eb6543, and [the manual](../docs/performance.md) has their figures. Every result was right, and most figures were worse than before.
+The physical hosts were crowded. Since their start, the machines that we looked at had lost from 0 to 60% of their time to other tenants.
+
+- **The day's 4.47 is mostly the fleet's.** Its eight hosts ran 1.37, 1.34, 1.14, 1.36, 1.41, 1.14, 0.33 and 0.51 million shards, in much the order of the time that they lost. That is 78% of eight sound hosts' work, which would make it 3.5.
+  We first suspected the young sweeps' blocks. But `tidelab sim day --agents 4000 --stored 0` gives 3.05, 3.03, 3.01 and 3.00 runs a shard at 8e17b615, 2b0a1fc7, 899f21c9 and 800e7fb0.
+- **`field` lost its time in the tail.** In the third job a late catch reopened 53 shards, which took 14 s. The fourth waited 53 s for its last shard, and we did not find which machine had it. The fleet's hosts had lost a tenth to a quarter of their time, so we cannot tell those from the dispatcher's last changes.
+- **The surge's new leader had lost a third of its time,** against a twentieth for the old one. One gateway had lost 60%, and `doctor` said that it did not answer.
+- **The surge's last job stood for four and a half minutes** with every shard accepted and the fleet idle, and then sealed. No keeper's task was under way. That fits a fault search that waits for its deadline, but we did not read the job's status. `doctor` said only that nothing had moved.
+
+## By turns at half size
+
+`tidelab bench field --agents 20000 --shards 1000000 --faster 5 --jobs 3 --real-time-rules` gave these stretches. The machine's host held back 10 to 25% of its time in the first pair.
+
+| Turn | 0.7.0 | 899f21c9 |
+|---|---|---|
+| First | 4.18, 3.71, 3.16 | 4.25, 2.84, 2.82 |
+| Second | 4.95, 3.65, 2.91 | 3.74, 2.79, 2.80 |
+| Third | 3.65, 2.81, 3.42 | 3.90, 2.95, 3.74 |
+
+The last job took 2.97 runs a shard, so a later job can still pay for a third vote on nearly every shard.
