@@ -7,7 +7,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 
 "The starting design" is the plan from before any of this code. Its figures came from throw-away trials, and entries say when they quote one.
 [unreleased-work.md](unreleased-work.md) says what was built after 0.6.0 and taken out again.
-[first-working.md](first-working.md) records the first pool that ran, [against-0.2.0.md](against-0.2.0.md) and [against-0.6.0.md](against-0.6.0.md) compare releases 0.3.0 and 0.7.0 with the ones before, and [last-measured-on-0.3.0.md](last-measured-on-0.3.0.md) has the figures that were not measured since.
+[first-working.md](first-working.md) records the first pool that ran, [against-0.2.0.md](against-0.2.0.md) and [against-0.6.0.md](against-0.6.0.md) compare releases 0.3.0 and 0.7.0 with the ones before, and [last-measured-on-0.3.0.md](last-measured-on-0.3.0.md) and [figures-of-earlier-releases.md](figures-of-earlier-releases.md) have the figures that were not measured since.
 [what-the-fixes-cost.md](what-the-fixes-cost.md) lists the price of the fixes in 0.5.0 and 0.7.0.
 
 | Area | Entry | Question |

@@ -111,6 +111,8 @@ These are seconds of one run of each commit, on six cores and six agents of a cr
 
 On 32 cores that one flood is the critical path. It runs three times in a row: a first vote, its confirmers, and the replay. Call its time T, and allow 8 s to start, compile and export. With a restart before each vote, the demo takes 8 + 2 × (10 + 4.7 + T) + T, which is 76 s for a T of 13. Without, it takes 10 + 3 T, or 49 s. Those are sums, and no measurement. Removing the skip has since given that flood 6% more steps.
 
+By turns on 32 cores, 6dc17d42 took 78, 134 and 108 s, and 0.7.0 took 98, 141 and 151. The host was crowded in the last two turns.
+
 **The mends below are built and tested, but are not in the release.** Speed waits while a known wrong answer has a fix left to try, and [a swift river's bridge](bugs/swift-river-passes-a-bridge-too-easily.md) has one. Commit 2a6e5b2c has them all, and the next one takes them out, so revert that to have them back.
 
 | Option | Verdict |

@@ -85,6 +85,11 @@ It now reads up to 16 objects at once, if together they have at most 1 MiB, and 
 
 Sixteen small objects now cost one round trip. The tests show that with a store that holds its answers back, and they fail without the change. We have not timed the gain.
 
+## The last runs
+
+After the last fixes, all ten kinds of run were repeated side by side on 32 cores at ee46f678, with new seeds. So was the bucket's run, with the seed on which its backup had been too slow.
+They had 116,926 calls, 389 faults and 9,348 jobs, of which 2,479 were seen sealed. None broke a promise.
+
 ## What it did not show
 
 - Its floods of 700 connections hardly ever filled a queue, and nothing in the record says that the gate against overload shut. Servers were starved beside 1,500 agents and mass bans, but that is all.
